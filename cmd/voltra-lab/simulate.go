@@ -85,6 +85,8 @@ A fault is KIND[,at=D][,for=D][,targets=T][,every=D,repeat=N][,amount=X][,delay=
 	flags.BoolVar(&config.TrustsGateways, "trust-gateways", false, "terminals accept the answer of an honest gateway without attestations")
 	flags.Float64Var(&config.ReadPercent, "read-percent", 0, "share of the payers that first read their account at three gateways")
 	flags.DurationVar(&config.ConvergenceTimeout, "convergence-timeout", config.ConvergenceTimeout, "virtual time allowed for convergence after the faults end")
+	flags.Var(&config.MembershipSteps, "membership", "change the validators by steps such as join:3,replace:5,join:1+leave:2; --validators includes the newcomers")
+	flags.IntVar(&config.BoundaryFaultCount, "boundary-faults", 0, "random faults at each boundary of --membership")
 	flags.DurationVar(&config.VouchAfter, "vouch-after", 0, "vouch for disks that are still stale this long after the faults end (default: never)")
 	flags.IntVar(&config.Division.HighPercent, "split-high-percent", 0, "share of the validators that get the rival with the higher ID first; replaces --split, with --split-lag")
 	flags.DurationVar(&config.Division.Lag, "split-lag", 0, "time until faulty batchers send both rivals to everyone")

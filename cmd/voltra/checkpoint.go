@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -11,7 +12,11 @@ import (
 	"voltra.dev/voltra/internal/accountfile"
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/keyring"
+	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/internal/storage"
+	"voltra.dev/voltra/internal/storage/changefile"
 	"voltra.dev/voltra/internal/storage/disk"
 	"voltra.dev/voltra/internal/storage/imagefile"
 	"voltra.dev/voltra/payment"
@@ -40,9 +45,10 @@ func newCheckpointVerifyCommand() *cobra.Command {
 		Long: `Verify a snapshot without contacting the network. PATH is an image file, or a data
 directory, whose newest image is then used; its validator can keep running.
 
-The command checks that a quorum of the genesis validators certified the snapshot root,
+The command checks that a quorum of the validators certified the snapshot root,
 that every account matches that root, that no balance is negative, and that the balances
-add up to the total supply of the genesis. It exits with code 5 if a check fails.`,
+add up to the total supply of the genesis. It exits with code 5 if a check fails.
+If the validators have changed, it verifies those changes from ../membership beside the image.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			network, err := flags.loadGenesis()
@@ -57,7 +63,13 @@ add up to the total supply of the genesis. It exits with code 5 if a check fails
 			if err != nil {
 				return err
 			}
-			header, err := imagefile.Verify(vfs.Default, path, network, accounts)
+			history := membership.NewHistory(network)
+			if err := changefile.ExtendHistory(history, filepath.Join(path, "..", ".."), func(change *membership.Change) error {
+				return receipt.VerifyChange(history.GetLatest(), keyring.New([32]byte{}, history.GetLatest().GetPublicKeys()), change)
+			}); err != nil {
+				return cli.ExitError{Code: cli.ExitVerificationFailed, Err: err}
+			}
+			header, err := imagefile.Verify(vfs.Default, path, network, history, accounts)
 			if errors.Is(err, disk.ErrDamaged) || errors.Is(err, imagefile.ErrNotCertified) {
 				return cli.ExitError{Code: cli.ExitVerificationFailed, Err: fmt.Errorf("verification of %s failed: %w", path, err)}
 			} else if err != nil {

@@ -13,7 +13,10 @@ import (
 
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/governance"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/payment"
 )
 
@@ -38,7 +41,7 @@ func newFixture(editLimits func(*config.API)) *fixture {
 	}
 	f.Server = NewServer(Config{
 		Limits: limits, NetworkID: testNetwork, ValidatorCount: 5, GenesisFile: []byte(`{"version":1}`),
-		Backend: f, Registry: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
+		Membership: membership.NewHistory(&genesis.Genesis{}), Governance: f, Backend: f, Registry: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
 	})
 	return f
 }
@@ -134,3 +137,8 @@ func expectProblem(t *testing.T, recorder *httptest.ResponseRecorder, expectedSt
 		t.Errorf("Retry-After of %s is %q", expectedCode, retryAfter)
 	}
 }
+
+func (*fixture) GetGovernance() (*governance.State, uint64) {
+	return governance.NewState(&genesis.Genesis{}), 1
+}
+func (*fixture) SubmitOperation([]byte) bool { return false }

@@ -102,6 +102,8 @@ func (s *Server) findQuota(request *http.Request) *httplimit.Quota {
 		return s.scrapeQuota
 	case !strings.HasPrefix(path, "/v1/"):
 		return nil
+	case isMembershipPath(path):
+		return s.membershipQuota
 	case request.Method == http.MethodPost:
 		return s.PaymentQuota
 	default:

@@ -91,7 +91,7 @@ func (s *Server) parseSaleQuery(input *saleInput) (query *saleQuery, failure *pr
 			return nil, newProblem(http.StatusBadRequest, codeMalformed, "known: %v", err)
 		}
 	}
-	if query.attestors, err = payment.DecodeAttestors(input.Attestors, s.config.ValidatorCount); err != nil {
+	if query.attestors, err = payment.DecodeAttestors(input.Attestors, s.getAttestorLimit()); err != nil {
 		return nil, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
 	}
 	return query, nil

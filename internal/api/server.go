@@ -22,6 +22,7 @@ import (
 	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/internal/httplimit/h2filter"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/payment"
 )
 
@@ -70,8 +71,10 @@ type Config struct {
 	Limits         config.API
 	NetworkID      payment.NetworkID
 	ValidatorCount int
+	Membership     *membership.History
 	GenesisFile    []byte
 	Backend        Backend
+	Governance     Governance
 	// Registry is served at /metrics, and receives the metrics of the API.
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
@@ -81,23 +84,27 @@ type Config struct {
 
 // Server is the http.Handler of the API.
 type Server struct {
+	peers             atomic.Pointer[PeerList]
+	maxValidatorCount atomic.Int64
+
 	*httplimit.Limiter
-	config         Config
-	mux            *http.ServeMux
-	routes         huma.API
-	outcomes       *outcomeTable
-	submissions    *submissionTable
-	batches        batchTable
-	sales          *saleTable
-	observations   observationTable
-	verifier       signatureVerifier
-	scrapeQuota    *httplimit.Quota
-	rejectionQuota *httplimit.Quota
-	receipts       *httplimit.ClientQueue
-	spendProofs    spendProofQueue
-	accountSlots   *httplimit.PreemptiveLimit
-	metrics        *serverMetrics
-	archive        archiveHandle
+	config          Config
+	mux             *http.ServeMux
+	routes          huma.API
+	outcomes        *outcomeTable
+	submissions     *submissionTable
+	batches         batchTable
+	sales           *saleTable
+	observations    observationTable
+	verifier        signatureVerifier
+	membershipQuota *httplimit.Quota
+	scrapeQuota     *httplimit.Quota
+	rejectionQuota  *httplimit.Quota
+	receipts        *httplimit.ClientQueue
+	spendProofs     spendProofQueue
+	accountSlots    *httplimit.PreemptiveLimit
+	metrics         *serverMetrics
+	archive         archiveHandle
 	// appliedHeader is that of the latest applied checkpoint, which is not certified yet.
 	appliedHeader atomic.Pointer[ledger.Header]
 }
@@ -106,16 +113,17 @@ type Server struct {
 func NewServer(configuration Config) *Server {
 	limits := configuration.Limits
 	s := &Server{
-		config:         configuration,
-		mux:            http.NewServeMux(),
-		outcomes:       newOutcomeTable(),
-		sales:          newSaleTable(),
-		submissions:    newSubmissionTable(limits.MaxWaitingPayments),
-		scrapeQuota:    httplimit.NewQuota(scrapesPerSecond, maxOpenScrapes, limits.ClientSharePercent),
-		rejectionQuota: httplimit.NewQuota(immediateRejectionsPerSecond, limits.MaxWaitingQueries, limits.ClientSharePercent),
-		accountSlots:   httplimit.NewPreemptiveLimit(maxWaitingAccounts, limits.ClientSharePercent),
-		receipts:       httplimit.NewClientQueue(maxConcurrentReceipts),
-		spendProofs:    newSpendProofQueue(),
+		config:          configuration,
+		mux:             http.NewServeMux(),
+		outcomes:        newOutcomeTable(),
+		sales:           newSaleTable(),
+		submissions:     newSubmissionTable(limits.MaxWaitingPayments),
+		membershipQuota: httplimit.NewQuota(membershipRequestsPerSecond, 1, limits.ClientSharePercent),
+		scrapeQuota:     httplimit.NewQuota(scrapesPerSecond, maxOpenScrapes, limits.ClientSharePercent),
+		rejectionQuota:  httplimit.NewQuota(immediateRejectionsPerSecond, limits.MaxWaitingQueries, limits.ClientSharePercent),
+		accountSlots:    httplimit.NewPreemptiveLimit(maxWaitingAccounts, limits.ClientSharePercent),
+		receipts:        httplimit.NewClientQueue(maxConcurrentReceipts),
+		spendProofs:     newSpendProofQueue(),
 	}
 	s.Limiter = s.newLimiter(s.routeRequest)
 	s.archive.proofClients, s.archive.pages = httplimit.NewClientQueue(maxProofsPerAccount), httplimit.NewClientQueue(maxConcurrentPages)

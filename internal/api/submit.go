@@ -83,7 +83,7 @@ func (s *Server) parseSubmission(request *http.Request, input *submitInput) *pro
 			return newProblem(http.StatusBadRequest, codeMalformed, "wait_ms is %.32q, expected an integer of at least 0", text)
 		}
 	}
-	if input.attestors, err = payment.DecodeAttestors(query.Get("attestors"), s.config.ValidatorCount); err != nil {
+	if input.attestors, err = payment.DecodeAttestors(query.Get("attestors"), s.getAttestorLimit()); err != nil {
 		return newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
 	}
 	return nil

@@ -11,6 +11,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -28,7 +29,6 @@ import (
 
 	"voltra.dev/voltra/internal/archive/runindex"
 	"voltra.dev/voltra/internal/genesis"
-	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/statement"
@@ -59,9 +59,11 @@ var (
 
 // Options configures an Archive.
 type Options struct {
-	Directory string
-	Genesis   *genesis.Genesis
-	Accounts  *ledger.GenesisAccounts
+	// Membership defaults to that of the genesis. The archive keeps a copy of its changes.
+	Membership *membership.History
+	Directory  string
+	Genesis    *genesis.Genesis
+	Accounts   *ledger.GenesisAccounts
 	// Logger and FS can be nil.
 	Logger *slog.Logger
 	FS     vfs.FS
@@ -87,8 +89,9 @@ type Archive struct {
 	sizes      fileSizes
 	index      *runindex.Index
 	database   *pebble.DB
-	verifier   *keyring.Keyring
 	membership *membership.History
+	// savedConfiguration is the number of the last change in the archive's directory.
+	savedConfiguration atomic.Uint64
 	// isReadOnly is set if the disk was full at Open.
 	isReadOnly  atomic.Bool
 	isOpen      atomic.Bool
@@ -129,8 +132,8 @@ func New(options Options) *Archive {
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
-	archive := &Archive{options: options, verifier: keyring.New([32]byte{}, options.Genesis.GetPublicKeys()), confirmations: newConfirmations()}
-	archive.membership = membership.NewHistory(options.Genesis)
+	archive := &Archive{options: options, confirmations: newConfirmations()}
+	archive.membership = cmp.Or(options.Membership, membership.NewHistory(options.Genesis))
 	archive.sizes, archive.openReaders = defaultFileSizes, semaphore.NewWeighted(maxOpenReaders)
 	archive.readWarningLimiter.Interval = time.Minute
 	archive.files = monitoredFS{FS: options.FS, onFault: archive.reportFault, stalledReadCount: new(atomic.Int64)}

@@ -1,24 +1,24 @@
 package archive
 
 import (
-	"errors"
 	"fmt"
 
-	"voltra.dev/voltra/internal/agreement"
+	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/governance"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/merkle"
-	"voltra.dev/voltra/internal/receipt"
+	"voltra.dev/voltra/internal/storage/imagefile"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
 // A peer sends a past checkpoint as the bundle from its log or, if it is an archive, as an extract: extractTag; the header,
 // certificate n and certificate n+1, with length prefixes; and the fields of the applied payments, without signatures.
-// No bundle has the version extractTag.
-const extractTag = 0xff
+// With governedExtractTag, the checkpoint's governance operations precede the header, with a length prefix. No bundle has either version.
+const extractTag, governedExtractTag = 0xff, 0xfe
 
-func isExtract(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == extractTag }
+func isExtract(encoded []byte) bool { return len(encoded) > 0 && encoded[0] >= governedExtractTag }
 
 // ReadExtract returns checkpoint number in the form that another archive fills a gap with.
 func (a *Archive) ReadExtract(number uint64) (encoded []byte, isStored bool) {
@@ -34,7 +34,11 @@ func (a *Archive) ReadExtract(number uint64) (encoded []byte, isStored bool) {
 	if !isComplete {
 		return nil, false
 	}
-	encoded = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes([]byte{extractTag}, manifest.GetHeader().Encode()), descriptor.Certificate), descriptor.NextCertificate)
+	encoded = []byte{extractTag}
+	if operations, err := a.readGuardedValue(newNumberKey(tableOperations, number)); err == nil {
+		encoded = wire.AppendBytes([]byte{governedExtractTag}, operations)
+	}
+	encoded = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(encoded, manifest.GetHeader().Encode()), descriptor.Certificate), descriptor.NextCertificate)
 	for index := range applied {
 		encoded = applied[index].fields.AppendEncoded(encoded)
 	}
@@ -43,16 +47,17 @@ func (a *Archive) ReadExtract(number uint64) (encoded []byte, isStored bool) {
 
 // verifyExtract relies on R10: executing only the payments that a checkpoint applied gives the same snapshot.
 func (a *Archive) verifyExtract(number uint64, encoded []byte) (*verifiedCheckpoint, error) {
-	network, reader := a.options.Genesis, wire.NewReader(encoded[1:])
+	reader := wire.NewReader(encoded[1:])
+	var operations [][]byte
+	if encoded[0] == governedExtractTag {
+		operations = checkpoint.ReadOperations(new(wire.NewReader(reader.ReadBytes())))
+	}
 	header, err := ledger.DecodeHeader(reader.ReadBytes())
 	certificate, nextCertificate, fields := reader.ReadBytes(), reader.ReadBytes(), reader.ReadRemaining()
 	if err != nil || reader.HasFailed() || header.Number != number {
 		return nil, fmt.Errorf("extract of checkpoint %d: %w", number, wire.ErrMalformed)
 	}
-	if err := errors.Join(
-		receipt.VerifyHeader(network.NetworkID, network.Parameters.Quorum, a.verifier, header, nextCertificate),
-		agreement.VerifyRoot(network.NetworkID, network.Parameters.Quorum, a.verifier, certificate, number, header.PreviousRoot),
-	); err != nil {
+	if err := (&imagefile.Descriptor{Certificate: certificate, NextCertificate: nextCertificate}).VerifyCertificates(a.membership, header); err != nil {
 		return nil, err
 	}
 	applied := make([]payment.Payment, header.PaymentCount)
@@ -64,9 +69,16 @@ func (a *Archive) verifyExtract(number uint64, encoded []byte) (*verifiedCheckpo
 	if len(fields) > 0 || a.buildPaymentsTree(applied).GetRoot() != header.PaymentsRoot {
 		return nil, fmt.Errorf("the payments of the extract do not match the payments root of checkpoint %d", number)
 	}
-	return &verifiedCheckpoint{encoded, certificate, header.PreviousRoot, func(state *ledger.State) (*ledger.Transition, error) {
+	applyOperations := func(state *ledger.State) *governance.State { return checkpoint.ApplyOperations(state, operations) }
+	// No certificate covers the operations, so only their result shows whether they are right.
+	matchesState := func(state *ledger.State) bool {
+		return state.GetHeader().ComputeRoot() != header.PreviousRoot || state.ComputeGovernanceRoot(applyOperations(state)) == header.GovernanceRoot
+	}
+	return &verifiedCheckpoint{encoded, certificate, header.PreviousRoot, operations, matchesState, func(state *ledger.State) (*ledger.Transition, error) {
 		root := header.ComputeRoot()
-		transition := state.Prepare(header.NewInput(a.convertPayments(applied)))
+		input := header.NewInput(a.convertPayments(applied))
+		input.Governance = applyOperations(state)
+		transition := state.Prepare(input)
 		if computed := transition.Header.ComputeRoot(); computed != root {
 			return nil, fmt.Errorf("its payments give root %x, expected %x", computed, root)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/storage/changefile"
 	"voltra.dev/voltra/internal/storage/imagefile"
 )
 
@@ -138,6 +139,10 @@ func (a *Archive) startSpan(source Source, minNumber uint64) (isStarted bool, er
 
 // applyCheckpoint applies verified to the state that precedes it, and archives it.
 func (a *Archive) applyCheckpoint(state *ledger.State, verified *verifiedCheckpoint) error {
+	// A restore needs the changes, also if every data directory is lost. After a failure, the next checkpoint tries again.
+	if number := a.membership.GetLatest().Number; number != a.savedConfiguration.Load() && changefile.SaveHistory(a.options.Directory, a.membership) == nil {
+		a.savedConfiguration.Store(number)
+	}
 	if a.isImageNumber(state.GetHeader().Number) {
 		if err := a.writeExtraChunks(state); err != nil {
 			return err

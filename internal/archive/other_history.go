@@ -38,12 +38,13 @@ func (a *Archive) compareHistory(source Source, spans []span) error {
 // compareWithPeers compares the end of each uncompared span with the next checkpoint of peers. It needs no disk space.
 // If an honest peer has replied and none has that checkpoint, no comparison is possible, and the span is served (R7).
 func (a *Archive) compareWithPeers(ctx context.Context, peers Peers) error {
-	minReplyCount := min(a.options.Genesis.Parameters.FaultyCount+1, len(a.options.Genesis.Validators)-1)
+	members := a.membership.GetLatest()
+	minReplyCount := min(members.Parameters.FaultyCount+1, len(members.Validators)-1)
 	for _, archived := range a.confirmations.listUncomparedSpans() {
 		if a.confirmations.isConfirmed(archived.last) && a.canWrite() {
 			continue // FillGaps repeats the search.
 		}
-		if verified := a.fetchCheckpoint(ctx, peers, archived.last+1); verified != nil {
+		if verified := a.fetchCheckpoint(ctx, peers, archived.last+1, func(*verifiedCheckpoint) bool { return true }); verified != nil {
 			if err := a.confirmRoot(archived, verified.previousRoot); err != nil {
 				return err
 			}

@@ -11,7 +11,6 @@ import (
 
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/ledger"
-	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/internal/storage/imagefile"
 )
 
@@ -58,11 +57,10 @@ func (a *Archive) ReadPart(number uint64, part int) []byte {
 // certifySpanEnd stores the certificate of the checkpoint after archived, if a peer has it.
 func (a *Archive) certifySpanEnd(ctx context.Context, peers Peers, archived span) error {
 	var certificate *agreement.Certificate
-	members := a.membership.GetConfiguration(archived.last + 1)
 	if a.view.Load().hasSnapshot(archived.last) || !peers.FetchCheckpoint(ctx, archived.last+1, PartCertificate, func(encoded []byte) bool {
 		var err error
 		certificate, err = agreement.DecodeCertificate(encoded)
-		return err == nil && certificate.Epoch == archived.last+1 && certificate.Verify(members.NetworkID, members.Parameters.Quorum, a.verifier) == nil
+		return err == nil && imagefile.VerifyRoot(a.membership, encoded, archived.last+1, certificate.PreviousRoot) == nil
 	}) {
 		return nil
 	}
@@ -106,7 +104,7 @@ func (a *Archive) verifyDescriptor(encoded []byte) (descriptor *imagefile.Descri
 		return nil, 0, err
 	}
 	header := manifest.GetHeader()
-	return descriptor, header.Number, receipt.VerifyHeader(network.NetworkID, network.Parameters.Quorum, a.verifier, header, descriptor.NextCertificate)
+	return descriptor, header.Number, imagefile.VerifyHeader(a.membership, header, descriptor.NextCertificate)
 }
 
 // fetchImage requires a certified manifest.

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/statement"
+	"voltra.dev/voltra/internal/storage/imagefile"
 )
 
 // The time between two searches for the checkpoints of a gap doubles from minRepairDelay to maxRepairDelay, while they find none.
@@ -28,6 +30,9 @@ type Peers interface {
 type verifiedCheckpoint struct {
 	encoded, certificate []byte
 	previousRoot         [32]byte
+	operations           [][]byte
+	// matchesState is nil for a bundle. For an extract, it reports whether operations give the certified result on the preceding state.
+	matchesState func(*ledger.State) bool
 	// prepareTransition executes the checkpoint on the state that precedes it.
 	prepareTransition func(*ledger.State) (*ledger.Transition, error)
 }
@@ -104,15 +109,20 @@ func (a *Archive) fillGap(ctx context.Context, peers Peers, archived span, nextF
 
 // extendSpan appends the checkpoints that peers have, up to maxNumber.
 func (a *Archive) extendSpan(ctx context.Context, peers Peers, archived span, maxNumber uint64) (span, error) {
-	var state *ledger.State // This is a second copy of the accounts, so it is restored only once a peer has answered.
+	// This is a second copy of the accounts, so it is restored only once a peer has answered.
+	getState := sync.OnceValues(func() (*ledger.State, error) { return a.restoreState(archived) })
 	for archived.last < maxNumber && a.canWrite() {
-		verified := a.fetchCheckpoint(ctx, peers, archived.last+1)
+		verified := a.fetchCheckpoint(ctx, peers, archived.last+1, func(extract *verifiedCheckpoint) bool {
+			state, err := getState()
+			return err != nil || extract.matchesState(state)
+		})
 		if verified == nil {
 			break
 		}
 		err := a.compareRoot(archived.last, verified.previousRoot)
-		if err == nil && state == nil {
-			state, err = a.restoreState(archived)
+		var state *ledger.State
+		if err == nil {
+			state, err = getState()
 		}
 		if err == nil {
 			err = a.applyCheckpoint(state, verified)
@@ -127,11 +137,11 @@ func (a *Archive) extendSpan(ctx context.Context, peers Peers, archived span, ma
 }
 
 // fetchCheckpoint returns nil if no peer sends a certified checkpoint number.
-func (a *Archive) fetchCheckpoint(ctx context.Context, peers Peers, number uint64) (verified *verifiedCheckpoint) {
+func (a *Archive) fetchCheckpoint(ctx context.Context, peers Peers, number uint64, matchesState func(*verifiedCheckpoint) bool) (verified *verifiedCheckpoint) {
 	if !peers.FetchCheckpoint(ctx, number, PartContent, func(encoded []byte) bool {
 		var err error
 		verified, err = a.verifyCheckpoint(number, encoded)
-		return err == nil
+		return err == nil && (verified.matchesState == nil || matchesState(verified))
 	}) {
 		return nil
 	}
@@ -151,8 +161,8 @@ func (a *Archive) verifyCheckpoint(number uint64, encoded []byte) (*verifiedChec
 	if bundle.Certificate.Epoch != number {
 		return nil, fmt.Errorf("the bundle is of checkpoint %d, expected %d", bundle.Certificate.Epoch, number)
 	}
-	verified := &verifiedCheckpoint{encoded, bundle.Certificate.Encode(), bundle.Certificate.PreviousRoot, func(state *ledger.State) (*ledger.Transition, error) {
+	verified := &verifiedCheckpoint{encoded, bundle.Certificate.Encode(), bundle.Certificate.PreviousRoot, bundle.Proposal.Operations, nil, func(state *ledger.State) (*ledger.Transition, error) {
 		return checkpoint.Execute(members, state, bundle, nil, nil)
 	}}
-	return verified, bundle.Certificate.Verify(members.NetworkID, members.Parameters.Quorum, a.verifier)
+	return verified, imagefile.VerifyRoot(a.membership, verified.certificate, number, verified.previousRoot)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/receipt"
@@ -63,7 +64,7 @@ func (a *testArchive) requireComplete(t *testing.T, last uint64) {
 			header, certificate, _ := a.GetCertifiedHeader(epoch)
 			proof := receipt.Build(applied.ID, header, certificate, index, path)
 			proof.Sequence = a.FindLeafSequence(applied.ID)
-			_, err := receipt.Verify(network.NetworkID, network.Parameters.Quorum, a.verifier, applied.ID, &proof)
+			_, err := receipt.Verify(network.NetworkID, network.Parameters.Quorum, keyring.New([32]byte{}, network.GetPublicKeys()), applied.ID, &proof)
 			require.NoError(t, err)
 			spend, epoch, isKnown := a.FindSpend(applied.GetCoin())
 			require.Equal(t, []any{applied.Payment, number, true}, []any{spend, epoch, isKnown})

@@ -79,7 +79,7 @@ func (a *Archive) installImage(ctx context.Context, store *storage.Store, number
 	if err != nil {
 		return err
 	}
-	if err := descriptor.VerifyCertificates(a.options.Genesis, a.verifier, manifest.GetHeader()); err != nil {
+	if err := descriptor.VerifyCertificates(a.membership, manifest.GetHeader()); err != nil {
 		return fmt.Errorf("verify snapshot %d: %w", number, err)
 	}
 	download, err := store.BeginDownload(manifest.GetHeader().Number, descriptor)

@@ -25,6 +25,7 @@ const (
 	tableLogEnd          = 'w'
 	tableMigration       = 'm'
 	tableReplay          = 'b'
+	tableOperations      = 'v'
 	tableExtraChunks     = 'x'
 	tableEndCertificates = 'e'
 	tableTimeDecreases   = 'f'

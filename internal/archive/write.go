@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"voltra.dev/voltra/internal/archive/runindex"
+	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/storage/imagefile"
@@ -150,6 +151,9 @@ func (a *Archive) writeCheckpoint(state *ledger.State, transition *ledger.Transi
 			writer.setChunkDeltas(writer.setPayments(transition.Applied))
 			for _, chunk := range dueChunks {
 				writer.setChunkBase(chunk) // replaces the delta of this checkpoint
+			}
+			if len(verified.operations) > 0 {
+				writer.setRow(newNumberKey(tableOperations, header.Number), checkpoint.AppendOperations(nil, verified.operations))
 			}
 			writer.setCreatedKeys(header.PreviousAccountCount, header.AccountCount)
 			writer.setSnapshot(edited.spans[position], verified.certificate)

@@ -72,7 +72,7 @@ func (d *Downloader) pullCertificate(now time.Time) {
 func (d *Downloader) verifyCertificate(certificate *agreement.Certificate) bool {
 	members := d.config.Membership.GetConfiguration(certificate.Epoch)
 	return protocol.Memoize(d.config.Cache, "pulled certificate", func() protocol.Hash { return sha256.Sum256(certificate.Encode()) }, func() bool {
-		return certificate.Verify(members.NetworkID, members.Parameters.Quorum, d.config.Keyring) == nil
+		return certificate.Verify(members.NetworkID, members.Parameters.Quorum, d.config.GetKeyring(members)) == nil
 	})
 }
 

@@ -24,11 +24,11 @@ const bundlePullDelay = 400 * time.Millisecond
 type Config struct {
 	// Genesis supplies the image interval and the count of opening accounts.
 	Genesis *genesis.Genesis
-	// Membership has the configurations against which certificates are verified. Members has the peers that are asked.
+	// Membership has the configurations against which certificates are verified. Members has the peers that are asked, and can lack Self.
 	Membership *membership.History
 	Members    *membership.Configuration
 	Self       protocol.ValidatorIndex
-	Keyring    protocol.Keyring
+	GetKeyring func(*membership.Configuration) protocol.Keyring
 	Cache      protocol.Cache
 	Actions    *protocol.Actions
 	Random     *rand.Rand
@@ -36,6 +36,8 @@ type Config struct {
 	Nonce uint64
 	// Certificate is that of the applied checkpoint, or nil at the genesis.
 	Certificate []byte
+	// IsObserver means that no coordinator fetches the newest checkpoint.
+	IsObserver bool
 	// IsArchive means that an image would leave a gap, so one is requested only if the peers have pruned their logs.
 	IsArchive bool
 	// FollowsStateSync means that a state sync has just ended, so the peers' logs are preferred.
@@ -174,7 +176,7 @@ func (d *Downloader) Tick(now time.Time, isReady bool) {
 	d.pullCertificate(now)
 	d.measureReplayRate(now)
 	lag := d.highest.Number - d.env.GetHeader().Number
-	if lag == 0 || !d.env.GetPermissions().CanStore || d.isAwaitingImage || (lag == 1 && now.Sub(d.highest.ReceivedAt) < bundlePullDelay) {
+	if lag == 0 || !d.env.GetPermissions().CanStore || d.isAwaitingImage || (lag == 1 && !d.config.IsObserver && now.Sub(d.highest.ReceivedAt) < bundlePullDelay) {
 		return
 	}
 	if d.needsSnapshot() {

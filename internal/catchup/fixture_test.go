@@ -34,7 +34,7 @@ func newFixture(t testing.TB, network *genesis.Genesis, keyring protocol.Keyring
 	f := &fixture{t: t, now: time.UnixMilli(1_800_000_000_000), members: history.GetConfiguration(0), isFaulty: map[protocol.ValidatorIndex]bool{}}
 	getHeader := func() *ledger.Header { return &f.header }
 	f.downloader = NewDownloader(f.now, Config{
-		Genesis: network, Membership: history, Members: f.members, Keyring: keyring, Actions: &f.actions, Random: rand.New(rand.NewPCG(1, 1)),
+		Genesis: network, Membership: history, Members: f.members, GetKeyring: func(*membership.Configuration) protocol.Keyring { return keyring }, Actions: &f.actions, Random: rand.New(rand.NewPCG(1, 1)),
 	}, Env{
 		GetTime:             func() time.Time { return f.now },
 		GetHeader:           getHeader,

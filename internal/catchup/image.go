@@ -94,7 +94,9 @@ func (d *Downloader) PrefersImage() bool {
 	}
 	// After a state sync, the log comes first: there was no image, or the next one would be as old once it has arrived.
 	isPermitted := !d.config.IsArchive && !d.config.FollowsStateSync && !d.env.GetPermissions().CanVote
-	return isPermitted && d.env.GetHeader().Number == number && d.highest.Number > d.env.GetHeader().Number+uint64(d.config.Genesis.ImageInterval)+snapshotMarginCheckpoints
+	// An observer starts with the certificate of a boundary, and so applies checkpoints before it knows its lag.
+	isAtStart := d.env.GetHeader().Number == number || d.config.IsObserver && d.env.GetHeader().Number > number
+	return isPermitted && isAtStart && d.highest.Number > d.env.GetHeader().Number+uint64(d.config.Genesis.ImageInterval)+snapshotMarginCheckpoints
 }
 
 // IsAwaitingImage reports whether Env.RequestImage has been called. No further bundle is requested then.

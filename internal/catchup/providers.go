@@ -31,7 +31,7 @@ type assignment struct {
 }
 
 func newAssignment(members *membership.Configuration) assignment {
-	otherCount := len(members.Validators) - 1
+	otherCount := max(1, len(members.Validators)-1) // A single validator can have observers.
 	return assignment{members, snow.DrawSample(protocol.ComputeDigest("voltra/provider/2", members.NetworkID), otherCount, min(maxProviderCount, otherCount))}
 }
 
@@ -44,10 +44,11 @@ type provider struct {
 
 // findProviderRank reports whether server is a provider of peer, and its position among them.
 func (a assignment) findProviderRank(server, peer protocol.ValidatorIndex) (rank int, isProvider bool) {
-	if server == peer {
+	// An observer has the providers of a member.
+	if count := len(a.members.Validators); server == peer || int(server) == int(peer)%count && count > 1 {
 		return 0, false
 	}
-	return a.offsets.FindPosition(protocol.ValidatorIndex((int(server) - int(peer) - 1 + len(a.members.Validators)) % len(a.members.Validators)))
+	return a.offsets.FindPosition(protocol.ValidatorIndex((int(server) - int(peer)%len(a.members.Validators) - 1 + len(a.members.Validators)) % len(a.members.Validators)))
 }
 
 // findOwnProvider returns nil if server is not a provider of this validator.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"voltra.dev/voltra/internal/agreement"
-	"voltra.dev/voltra/internal/governance"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
@@ -97,9 +96,7 @@ func Execute(members *membership.Configuration, state ledger.Ledger, bundle *Bun
 	prepared := protocol.Memoize(cache, "checkpoint/input", func() protocol.Hash { return proposal.Hash }, func() result {
 		batches, err := DecodeBatches(members, state, bundle.Batches, decoded)
 		timeMillis, floorMillis := computeTimes(previous, proposal)
-		governed := state.GetGovernance().ApplyCheckpoint(governance.Checkpoint{
-			Number: proposal.Epoch, PreviousPaymentCount: int(previous.PaymentCount), Operations: proposal.Operations,
-		})
+		governed := ApplyOperations(state, proposal.Operations)
 		schedule := computeSchedule(members, previous, proposal)
 		if proposal.Epoch == previous.BoundaryNumber {
 			schedule = translateSchedule(schedule, members, governed.Current, proposal.Reporters)

@@ -155,6 +155,7 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 	verifiedProofs, ownProofs := slices.Clone(pool.forkProofs), slices.Clone(c.config.Lanes.GetForkProofs())
 	invalidBatch := cmp.Or(pool.invalidBatch, c.findInvalidBatch())
 	lead.isBuilding = true
+	operations := c.selectOperations()
 	indexProposal := c.config.Reviewer.PrepareAudit()
 	c.startJob(func() protocol.Completion {
 		draft, missingChains := selection.selectReports()
@@ -168,6 +169,7 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 		if err == nil {
 			draft.PreviousRoot, draft.ForkProofs = c.root, c.mergeForkProofs(verifiedProofs, ownProofs)
 			draft.BalancesLanes, draft.ClosesLanes, holders = canBalanceLanes(members), true, selection.listHolders(draft, proposal.Eligible)
+			draft.Operations = operations
 			draft.AggregateSignatures(members.NetworkID, c.config.Keyring)
 			// Decoding gives the leader exactly the Proposal that every other validator computes.
 			proposal, err = DecodeProposal(members, c.config.Cache, draft.encodeWithBatchIfItFits(members, invalidBatch))

@@ -69,6 +69,8 @@ type Config struct {
 	ViewTimeout     time.Duration // of view 0
 	// PreviousViewDuration is GetViewDuration of the previous Coordinator, or 0.
 	PreviousViewDuration time.Duration
+	// SelectOperations, if not nil, returns the governance operations for a proposal.
+	SelectOperations func() [][]byte
 	// OnCertificate receives the verified certificate, once, also if it came through HandleCertificate.
 	OnCertificate func(now time.Time, certificate *agreement.Certificate)
 	// OnBundle is called once, after OnCertificate, when the proposal and its eligible batches are here.

@@ -35,6 +35,19 @@ func ReadOperations(reader *wire.Reader) (operations [][]byte) {
 	return operations
 }
 
+// ApplyOperations returns the governance state of the snapshot after state, whose proposal has operations.
+func ApplyOperations(state ledger.Ledger, operations [][]byte) *governance.State {
+	previous := state.GetHeader()
+	return state.GetGovernance().ApplyCheckpoint(governance.Checkpoint{Number: previous.Number + 1, PreviousPaymentCount: int(previous.PaymentCount), Operations: operations})
+}
+
+func (c *Coordinator) selectOperations() [][]byte {
+	if c.config.SelectOperations == nil {
+		return nil
+	}
+	return c.config.SelectOperations()
+}
+
 // translateSchedule converts the schedule of a boundary from the validator indexes of previous to those of next (R12).
 // A role without a holder goes to a reporter of the boundary if possible, because a newcomer seals no batch at first.
 func translateSchedule(schedule ledger.Schedule, previous, next *membership.Configuration, reporters []protocol.ValidatorIndex) ledger.Schedule {

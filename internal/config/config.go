@@ -49,8 +49,9 @@ type Storage struct {
 
 // Transport configures the sockets between validators.
 type Transport struct {
-	ListenAddress    string `toml:"listen_address" comment:"The UDP and TCP address for other validators. Empty selects this validator's address in the genesis."`
-	MaxDatagramBytes int    `toml:"max_datagram_bytes" comment:"The largest UDP payload. 1472 fits an MTU of 1,500 bytes. Probes lower it for each path that needs it."`
+	ListenAddress    string   `toml:"listen_address" comment:"The UDP and TCP address for other validators. Empty selects this validator's address in the genesis."`
+	JoinURLs         []string `toml:"join_urls" comment:"API URLs of other validators. A validator that is not in the genesis, or hears too few peers, gets the present ones there."`
+	MaxDatagramBytes int      `toml:"max_datagram_bytes" comment:"The largest UDP payload. 1472 fits an MTU of 1,500 bytes. Probes lower it for each path that needs it."`
 }
 
 // Timing trades latency for traffic. It never affects safety.
@@ -101,7 +102,7 @@ func GetDefault() *Config {
 		KeyPath:     "validator.key",
 		Storage:     Storage{DataDirectory: "data"},
 		Fencing:     Fencing{Endpoints: []string{}, KeyPrefix: "/voltra/"},
-		Transport:   Transport{MaxDatagramBytes: 1472},
+		Transport:   Transport{JoinURLs: []string{}, MaxDatagramBytes: 1472},
 		API: API{
 			ListenAddress:      "127.0.0.1:7400",
 			AllowedOrigins:     []string{"*"},
@@ -193,6 +194,9 @@ func (c *Config) Validate() error {
 	c.Fencing.validateKeys(require)
 	require(c.Transport.ListenAddress == "" || isHostPort(c.Transport.ListenAddress),
 		"transport.listen_address", c.Transport.ListenAddress, "host:port")
+	for _, url := range c.Transport.JoinURLs {
+		require(strings.HasPrefix(url, "http://") || strings.HasPrefix(url, "https://"), "transport.join_urls", url, "URLs that start with http:// or https://")
+	}
 	requireRange("transport.max_datagram_bytes", c.Transport.MaxDatagramBytes, 1200, 60000)
 	requireInterval("timing.tick_ms", c.Timing.TickMillis)
 	requireInterval("timing.batch_interval_ms", c.Timing.BatchIntervalMillis)

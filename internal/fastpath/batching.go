@@ -24,6 +24,9 @@ func (e *Engine) tickBatcher(now time.Time) {
 // Liars that report an old checkpoint cost nothing: half of the grace period remains for the last batches.
 func (e *Engine) selectBatchEpoch(now time.Time) *Epoch {
 	closing, open := e.epochs[0], e.epochs[1]
+	if e.isBeyondBoundary(open.number) {
+		return closing
+	}
 	if age := now.Sub(open.openedAt); !open.isBatching && (age >= switchDelay || e.voter.IsFrozen(closing.number)) {
 		canStay := age < e.getGracePeriod()/2 && !e.rounds.isStalled && !e.voter.IsFrozen(closing.number) &&
 			closing.number >= e.env.GetPermissions().FirstOwnEpoch && (e.sampleRoute != nil || slices.Contains(closing.batchers, e.config.Self))
@@ -51,7 +54,7 @@ func (e *Engine) sealBatch(now time.Time) {
 	timing, tickCount := e.env.GetTiming(), e.tickCount
 	epoch := e.selectBatchEpoch(now)
 	laneIndex := slices.Index(epoch.batchers, e.config.Self)
-	if laneIndex < 0 || !e.canExtendChain(epoch, laneIndex) || !e.getOpenEpochEnd().IsZero() || e.config.Batcher.IsBusy() ||
+	if laneIndex < 0 || !e.canExtendChain(epoch, laneIndex) || !e.getOpenEpochEnd().IsZero() || e.IsDraining(now) || e.config.Batcher.IsBusy() ||
 		time.Duration(tickCount-e.lanes.packedTick)*timing.Tick < timing.BatchInterval-timing.Tick/2 {
 		return
 	}

@@ -51,7 +51,7 @@ func (e *Engine) newEpoch(now time.Time, offset int) *Epoch {
 	}
 	for index := range epoch.lanes {
 		epoch.lanes[index].budget = epoch.rules.NewBudget(now.Add(-budgetSlack), ownBurstTime+budgetSlack)
-		epoch.lanes[index].isEnded = checkpoint.IsLaneClosed(&e.env.GetHeader().Schedule, offset, index)
+		epoch.lanes[index].isEnded = e.isBeyondBoundary(epoch.number) || checkpoint.IsLaneClosed(&e.env.GetHeader().Schedule, offset, index)
 	}
 	return epoch
 }
@@ -93,7 +93,7 @@ func (e *Engine) AdvanceEpoch(now time.Time, applyDelay time.Duration) {
 	e.leases.Advance(e.env.GetHeader().Number)
 	e.voter.Advance()
 	clear(e.lanes.expectedBatches)
-	if e.sampleRoute == nil || e.rounds.isStalled || !e.env.GetPermissions().CanVote {
+	if !e.isBeyondBoundary(e.epochs[1].number) && (e.sampleRoute == nil || e.rounds.isStalled || !e.env.GetPermissions().CanVote) {
 		e.gateway.SetBatchers(e.epochs[1].batchers)
 	} else {
 		e.gateway.SetBatchers(e.epochs[0].batchers) // They stay until selectBatchEpoch leaves that epoch.

@@ -75,6 +75,13 @@ func (s *State) prepareGovernance(header *Header, next *governance.State) *gover
 	return snapshot
 }
 
+// ComputeGovernanceRoot returns the GovernanceRoot of the next header, if that has the governance state next.
+func (s *State) ComputeGovernanceRoot(next *governance.State) protocol.Hash {
+	header := &Header{UpgradeNumber: 1}
+	s.prepareGovernance(header, next)
+	return header.GovernanceRoot
+}
+
 // findGovernanceChunk returns the position of image chunk index among those of the governance state, or a negative value.
 func (l imageLayout) findGovernanceChunk(index int) int {
 	return index - l.CountChunks() + int(l.header.GovernanceChunkCount)

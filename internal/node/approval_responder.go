@@ -11,7 +11,7 @@ import (
 // approvalResponder withholds approvals while a validator runs no replica. Validators with lost votes
 // would otherwise take it for offline, and replace its checkpoints (R16). The zero value does nothing.
 type approvalResponder struct {
-	transport *transport.Transport
+	transport *transport.Endpoint
 	stopping  chan struct{}
 	reader    sync.WaitGroup
 }

@@ -13,9 +13,11 @@ import (
 	"voltra.dev/voltra/internal/archive"
 	"voltra.dev/voltra/internal/atomicfile"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/internal/statesync"
 	"voltra.dev/voltra/internal/storage"
+	"voltra.dev/voltra/internal/storage/changefile"
 	"voltra.dev/voltra/internal/storage/disk"
 	"voltra.dev/voltra/internal/storage/imagefile"
 )
@@ -30,17 +32,22 @@ func (n *node) openArchive(accounts *ledger.GenesisAccounts) (closeArchive func(
 		return func() error { return nil }, nil
 	}
 	var opened *archive.Archive
-	opened = archive.New(archive.Options{Directory: directory, Genesis: n.Genesis, Accounts: accounts, Logger: n.logger, OnOpen: func() {
+	opened = archive.New(archive.Options{Directory: directory, Genesis: n.Genesis, Membership: n.Membership, Accounts: accounts, Logger: n.logger, OnOpen: func() {
 		token, err := loadOperatorToken(filepath.Join(directory, statement.TokenFileName))
 		if err != nil {
 			n.logger.Error("the archive has no operator token, so only account keys can read it", "error", err)
 		}
 		n.server.SetArchive(opened, token)
 	}})
-	n.archive, n.checkpoints = opened, statesync.NewCheckpointFetcher(len(n.Genesis.Validators), n.Self, n.transport.Send)
+	n.archive, n.checkpoints = opened, statesync.NewCheckpointFetcher(func() []membership.PeerID { return n.health.view.Load().listOtherPeerIDs() }, n.transport.Send)
 	n.health.archive.Store(opened)
 	n.server.SetArchive(opened, "")
-	go func() { _ = opened.Open() }() // The archive logs its error, and keeps it for the diagnosis.
+	go func() {
+		if err := changefile.ExtendHistory(n.Membership, directory, newChangeSaver(n.options.Config)); err != nil {
+			n.logger.Error("the archive's changes of the membership are unusable", "error", err)
+		}
+		_ = opened.Open() // The archive logs its error, and keeps it for the diagnosis.
+	}()
 	return opened.Close, nil
 }
 

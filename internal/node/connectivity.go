@@ -55,12 +55,12 @@ func limitFaultMargin(status *api.Status, parameters params.Parameters) {
 
 // discountCutLinks lowers the fault margin by the peers that the last periodic survey has found disconnected.
 // It skips a peer that sends no statuses, which limitFaultMargin discounts.
-func (h *health) discountCutLinks(paths *api.Connectivity, uptime time.Duration) {
-	if h.surveyor == nil || !h.identity.Genesis.Parameters.IsSampleComplete() {
+func (h *health) discountCutLinks(view *memberView, paths *api.Connectivity, uptime time.Duration) {
+	if view.surveyor == nil || !view.members.Parameters.IsSampleComplete() {
 		return
 	}
-	for _, index := range h.surveyor.GetLastResult().Disconnected {
-		if isRecent(&h.peerStatusOffsets[index], uptime, recentWindow) {
+	for _, index := range view.surveyor.GetLastResult().Disconnected {
+		if isRecent(&h.peerStatusOffsets[view.getPeerID(index)], uptime, recentWindow) {
 			paths.Disconnected.AddPeer(index)
 			paths.FaultMargin--
 		}

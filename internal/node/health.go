@@ -10,7 +10,7 @@ import (
 	"voltra.dev/voltra/internal/archive"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/ledger"
-	"voltra.dev/voltra/internal/linksurvey"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/transport"
 	"voltra.dev/voltra/internal/wire"
@@ -35,8 +35,7 @@ type health struct {
 	startTime time.Time
 	// getReport is set before the first call of getStatus.
 	getReport func() transport.Report
-	// surveyor is set before the API listens.
-	surveyor *linksurvey.Surveyor
+	view      atomic.Pointer[memberView]
 
 	certificates atomic.Pointer[certificateStore] // nil until the API listens
 
@@ -68,10 +67,12 @@ type health struct {
 func newHealth(now time.Time, identity *Identity, logger *slog.Logger) *health {
 	h := &health{
 		identity: identity, logger: logger, startTime: now,
-		heardOffsets:      make([]atomic.Int64, len(identity.Genesis.Validators)),
-		peerStatusOffsets: make([]atomic.Int64, len(identity.Genesis.Validators)),
+		heardOffsets:      make([]atomic.Int64, membership.PeerIDCount),
+		peerStatusOffsets: make([]atomic.Int64, membership.PeerIDCount),
 		nextDiagnosis:     now.Add(diagnosisInterval), loggedCode: codeHealthy,
 	}
+	members := identity.Membership.GetLatest()
+	h.view.Store(&memberView{members: members, selfIndex: members.FindIndex(identity.Self)})
 	h.status.Store(&replica.Status{})
 	h.recordLoading()
 	return h
@@ -156,10 +157,10 @@ func isRecent(eventOffset *atomic.Int64, uptime, window time.Duration) bool {
 }
 
 func (h *health) getStatus(now time.Time) api.Status {
-	current, uptime := h.status.Load(), now.Sub(h.startTime)
+	view, current, uptime := h.view.Load(), h.status.Load(), now.Sub(h.startTime)
 	status := api.Status{
-		ValidatorIndex:         int(h.identity.Self),
-		ValidatorCount:         len(h.identity.Genesis.Validators),
+		ValidatorIndex:         view.selfIndex,
+		ValidatorCount:         len(view.members.Validators),
 		WireVersion:            wire.Version,
 		IsReady:                h.isReady(now),
 		IsStale:                current.IsStale,
@@ -175,18 +176,21 @@ func (h *health) getStatus(now time.Time) api.Status {
 		FsyncMillis:            time.Duration(h.lastSync.Load()).Seconds() * 1000,
 	}
 	status.NetworkID, status.State, status.Checkpoint = h.identity.Genesis.NetworkID, current.State.String(), current.Checkpoint
-	for index := range h.heardOffsets {
-		if isRecent(&h.heardOffsets[index], uptime, heardWindow) {
+	for index := range view.members.Validators {
+		if isRecent(&h.heardOffsets[view.getPeerID(index)], uptime, heardWindow) {
 			status.HeardPeerCount++
 		}
 	}
-	status.Connectivity = assessConnectivity(h.getReport(), status.ValidatorIndex, h.identity.Genesis.Parameters.Quorum,
-		func(index int) bool { return isRecent(&h.heardOffsets[index], uptime, recentWindow) })
+	status.Connectivity = assessConnectivity(view.orderPaths(h.getReport()), status.ValidatorIndex, view.members.Parameters.Quorum,
+		func(index int) bool { return isRecent(&h.heardOffsets[view.getPeerID(index)], uptime, recentWindow) })
 	replicaOffset := time.Duration(h.replicaOffset.Load())
 	isStarting := replicaOffset == 0 || uptime-replicaOffset < startDuration
-	status.Diagnosis = diagnoseStatus(&status, h.identity.Genesis.Parameters, isStarting)
+	status.Diagnosis = diagnoseStatus(&status, view.members.Parameters, isStarting)
+	if current.IsObserver && current.State == replica.StateFollowing && status.CheckpointAgeMillis <= maxCheckpointAge.Milliseconds() {
+		status.Diagnosis = api.Diagnosis{Fault: api.FaultNone, Code: "observing", Message: current.Detail}
+	}
 	status.Diagnosis = h.writes.diagnoseDisk(now, status.Diagnosis)
-	status.Diagnosis = diagnoseCheckpoint(&status, current, h.identity.Genesis.Parameters.Quorum)
+	status.Diagnosis = diagnoseCheckpoint(&status, current, view.members.Parameters.Quorum)
 	for overload, diagnosis := range overloadDiagnoses {
 		offset := time.Duration(h.overloadOffsets[overload].Load())
 		if status.Diagnosis.Fault == api.FaultNone && offset != 0 && uptime-offset < overloadWindow {
@@ -208,12 +212,12 @@ func (h *health) getStatus(now time.Time) api.Status {
 	}
 	status.Diagnosis = h.diagnoseRegister(&status)
 	switch {
-	case isStarting:
+	case isStarting, view.selfIndex < 0:
 	case current.State == replica.StateSyncing: // It gets no statuses, so it discounts only itself.
 		status.Connectivity.FaultMargin--
 	default:
-		limitFaultMargin(&status, h.identity.Genesis.Parameters)
-		h.discountCutLinks(&status.Connectivity, uptime)
+		limitFaultMargin(&status, view.members.Parameters)
+		h.discountCutLinks(view, &status.Connectivity, uptime)
 	}
 	status.Diagnosis.Message += describeConnectivity(&status.Connectivity)
 	return status

@@ -98,7 +98,7 @@ func (n *node) computeConnectionLimit() int {
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
 		return limit
 	}
-	available := max(int(min(files.Cur, 1<<30))-reservedFileCount-transport.CountMaxStreams(len(n.Genesis.Validators)), minConnectionLimit)
+	available := max(int(min(files.Cur, 1<<30))-reservedFileCount-transport.CountMaxStreams(len(n.Membership.GetLatest().Validators)), minConnectionLimit)
 	if available < limit {
 		n.logger.Info("the open file limit reduces api.max_connections", "open_file_limit", files.Cur, "max_connections", available)
 	}

@@ -10,6 +10,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,12 +47,18 @@ type Options struct {
 	Logger *slog.Logger
 	// Link emulates delay and loss on the way to other validators.
 	Link transport.Link
-	// WrapMachine is called for each new replica, and its result runs instead of that replica.
-	WrapMachine func(replica.Config, *replica.Replica) replica.Machine
+	// CreateMachine replaces replica.NewSupervisor.
+	CreateMachine func(replica.SupervisorConfig) (Machine, error)
 	// WrapHandler wraps the handler of the API.
 	WrapHandler func(http.Handler) http.Handler
 	// EditTiming changes the default timing of the replica.
 	EditTiming func(*replica.Timing)
+}
+
+// Machine is a *replica.Supervisor, or a wrapper of one.
+type Machine interface {
+	replica.Machine
+	AddOperation(encoded []byte)
 }
 
 // node holds what lasts as long as the process. A session holds what a state sync replaces.
@@ -59,9 +66,8 @@ type node struct {
 	*Identity
 	options   Options
 	logger    *slog.Logger
-	keyring   *keyring.Keyring
 	threads   *threadPolicy
-	transport *transport.Transport
+	transport *transport.Endpoint
 	server    *api.Server
 	metrics   *nodeMetrics
 	health    *health
@@ -74,6 +80,10 @@ type node struct {
 
 	submissions chan gateway.Submission
 	queries     chan api.AccountQuery
+	operations  chan []byte
+	peers       peerUpdates
+	// savedPeers is the content of the peer list in the data directory. Only followPeers uses it.
+	savedPeers []api.Peer
 	// hasRunStateSync is set once a state sync has ended, with or without an image.
 	hasRunStateSync bool
 	vouch           pendingVouch
@@ -83,6 +93,9 @@ type node struct {
 
 	// result receives the first of the sessions' result and a write timeout.
 	result chan error
+
+	keyringMutex sync.Mutex
+	keyrings     map[uint64]*keyring.Keyring // by configuration number
 
 	storeMutex sync.RWMutex
 	storeKeys  *ledger.State  // resolves the account indexes of store
@@ -96,8 +109,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := options.Config.Validate(); err != nil {
 		return err
 	}
-	identity, err := LoadIdentity(options.Config)
-	if err != nil {
+	identity, err := waitUntilAdmitted(ctx, options.Config, cmp.Or(options.Logger, options.Config.Log.NewLogger(os.Stderr)))
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	n, err := newNode(options, identity)
@@ -117,15 +132,16 @@ func Run(ctx context.Context, options Options) (err error) {
 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	n.health.surveyor = n.newSurveyor()
-	go n.health.surveyor.Run(ctx)
+	n.startView(ctx, n.Membership.GetLatest())
+	go n.followPeers(ctx)
+	go n.rejoinWhileIsolated(ctx)
 	stopServers, err := n.startServers(fail)
 	if err != nil {
 		return err
 	}
 	defer stopServers()
-	n.logger.Info("validator started", "network_id", n.Genesis.NetworkID, "validator_count", len(n.Genesis.Validators),
-		"address", n.Genesis.Validators[n.Self].Address, "api_url", options.Config.API.GetLocalURL(), "pid", os.Getpid())
+	n.logger.Info("validator started", "network_id", n.Genesis.NetworkID, "validator_count", len(n.Membership.GetLatest().Validators),
+		"address", n.Address, "api_url", options.Config.API.GetLocalURL(), "pid", os.Getpid())
 	report := n.transport.GetReport()
 	if description, isCapped := describeBuffers(report.ReceiveBufferBytes, report.SendBufferBytes); isCapped {
 		n.logger.Info(description)
@@ -166,18 +182,24 @@ func newNode(options Options, identity *Identity) (*node, error) {
 		suspends:    newSuspendDetector(),
 		stderr:      stderr,
 		logger:      logger.With("validator", identity.Self),
-		keyring:     keyring.New(identity.Seed, identity.Genesis.GetPublicKeys()),
+		keyrings:    map[uint64]*keyring.Keyring{},
+		operations:  make(chan []byte, operationQueueLength),
+		peers:       peerUpdates{wakeUp: make(chan struct{}, 1)},
 		submissions: make(chan gateway.Submission, submissionQueueLength),
 		queries:     make(chan api.AccountQuery, queryQueueLength),
 	}
+	n.peers.applied.Store(&ledgerPeers{})
+	n.peers.joined.Store(identity.peerList)
 	n.health = newHealth(time.Now(), identity, n.logger)
 	n.metrics = newNodeMetrics(n)
 	n.server = api.NewServer(api.Config{
 		Limits:         options.Config.API,
 		NetworkID:      identity.Genesis.NetworkID,
 		ValidatorCount: len(identity.Genesis.Validators),
+		Membership:     identity.Membership,
 		GenesisFile:    genesisFile,
 		Backend:        n,
+		Governance:     n,
 		Registry:       n.metrics.registry,
 		Logger:         n.logger,
 
@@ -186,21 +208,18 @@ func newNode(options Options, identity *Identity) (*node, error) {
 	return n, nil
 }
 
-func (n *node) listenForValidators() (*transport.Transport, error) {
-	validators := n.Membership.GetConfiguration(0).Validators
-	peers := make([]transport.Peer, len(validators))
-	for _, validator := range validators {
-		peers[validator.PeerID] = transport.Peer{Address: validator.Address, PublicKey: validator.TransportKey}
-	}
+func (n *node) listenForValidators() (*transport.Endpoint, error) {
+	validators, _ := n.listPeers()
+	peers := n.buildTransportPeers(validators)
 	privateKey, _ := genesis.DeriveTransportKey(n.Seed)
-	listening, err := transport.Listen(transport.Config{
+	listening, err := transport.ListenEndpoint(transport.Config{
 		NetworkID:        n.Genesis.NetworkID,
 		Self:             n.Self,
 		PrivateKey:       privateKey,
 		Peers:            peers,
 		ListenAddress:    n.options.Config.Transport.ListenAddress,
 		MaxDatagramBytes: n.options.Config.Transport.MaxDatagramBytes,
-		ReadInterval:     chooseWakeUps(n.Genesis).readInterval,
+		ReadInterval:     chooseWakeUps(n.Membership.GetLatest().Parameters).readInterval,
 		Link:             n.options.Link,
 		OnStatusesSent:   n.metrics.delays.recordStatusesSent,
 		Logger:           n.logger,

@@ -17,7 +17,7 @@ import (
 
 func TestHungWriteIsAFaultOfTheValidator(t *testing.T) {
 	now := time.Now()
-	h := newHealth(now, &Identity{Genesis: &genesis.Genesis{}}, slog.New(slog.DiscardHandler))
+	h := newHealth(now, newTestIdentity(&genesis.Genesis{}), slog.New(slog.DiscardHandler))
 	h.getReport = func() transport.Report { return transport.Report{Paths: make([]transport.PathReport, 1)} }
 	h.recordReplicaStart(now.Add(time.Second), &ledger.Header{})
 	endWrite := h.writes.observeWrite("log/1.log")
@@ -32,7 +32,7 @@ func TestHungWriteIsAFaultOfTheValidator(t *testing.T) {
 
 func TestLagBehindSlowWritesIsDiagnosedAsASlowDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := newHealth(time.Now().Add(-time.Minute), &Identity{Genesis: &genesis.Genesis{}}, slog.New(slog.DiscardHandler))
+		h := newHealth(time.Now().Add(-time.Minute), newTestIdentity(&genesis.Genesis{}), slog.New(slog.DiscardHandler))
 		h.getReport = func() transport.Report { return transport.Report{Paths: make([]transport.PathReport, 1)} }
 		h.recordReplicaStart(time.Now().Add(-startDuration), &ledger.Header{})
 		h.setStatus(time.Now(), replica.Status{State: replica.StateSyncing, Checkpoint: 15, HighestCertificate: 36})

@@ -11,6 +11,7 @@ import (
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/fencing"
 	"voltra.dev/voltra/internal/inputfile"
+	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/storage"
 )
 
@@ -29,7 +30,7 @@ func openRegister(settings *config.Fencing, identity *Identity) (_ *fencing.Etcd
 	}
 	options := fencing.EtcdOptions{
 		Endpoints: settings.Endpoints, Username: settings.Username, RequestTimeout: registerRequestTimeout, ConnectTimeout: registerConnectTimeout,
-		Key: fmt.Sprintf("%s%s/%x", settings.KeyPrefix, identity.Genesis.NetworkID, identity.Genesis.Validators[identity.Self].PublicKey[:]),
+		Key: fmt.Sprintf("%s%s/%x", settings.KeyPrefix, identity.Genesis.NetworkID, keyring.DerivePublicKey(identity.Seed)),
 	}
 	if settings.PasswordPath != "" {
 		password, err := inputfile.ReadText(settings.PasswordPath, maxPasswordFileBytes)

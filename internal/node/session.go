@@ -15,8 +15,10 @@ import (
 	"voltra.dev/voltra/internal/fencing"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/statesync"
@@ -30,6 +32,7 @@ type session struct {
 	node       *node
 	store      *storage.Store
 	state      *ledger.State
+	machine    Machine
 	scheduler  *egress.Scheduler
 	syncServer *statesync.Server
 	publisher  *worker
@@ -52,7 +55,7 @@ func (n *node) runSessions(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("load the genesis accounts: %w", err)
 	}
-	n.threads = newThreadPolicy(configuration.Runtime.MaxProcs, chooseWakeUps(n.Genesis).twoThreadCores) // after accountfile.Open, which can use every core
+	n.threads = newThreadPolicy(configuration.Runtime.MaxProcs, chooseWakeUps(n.Membership.GetLatest().Parameters).twoThreadCores) // after accountfile.Open, which can use every core
 	tuneCollector()
 	closeArchive, err := n.openArchive(accounts)
 	if err != nil {
@@ -64,6 +67,8 @@ func (n *node) runSessions(ctx context.Context) (err error) {
 		Genesis:        n.Genesis,
 		Accounts:       accounts,
 		Self:           n.Self,
+		PublicKey:      keyring.DerivePublicKey(n.Seed),
+		Membership:     n.Membership,
 		DiskCapBytes:   n.options.Config.Storage.DiskCapMiB << 20,
 		ObserveWrite:   n.health.writes.observeWrite,
 		OnWriteTimeout: n.reportResult,
@@ -93,7 +98,7 @@ func (n *node) runSession(ctx context.Context, options storage.Options) (err err
 		return err
 	}
 	s := &session{node: n, store: store, scheduler: egress.NewScheduler()}
-	s.syncServer = statesync.NewServer(syncSource{Store: store, archive: n.archive}, len(n.Genesis.Validators), n.archive != nil, s.scheduler, n.transport.Send)
+	s.syncServer = statesync.NewServer(syncSource{Store: store, archive: n.archive}, len(n.Membership.GetLatest().Validators), n.archive != nil, s.scheduler, n.transport.Send)
 	n.setStore(store, recovery.State)
 	defer func() {
 		s.syncServer.Close()
@@ -116,12 +121,12 @@ func (s *session) runReplica(ctx context.Context, recovery *storage.Recovery) er
 		return err
 	}
 	s.state = recovery.State
-	defer func() { s.state = nil }()
+	defer func() { s.state, s.machine = nil, nil }()
 	n.server.SetAccountKeys(s.state)
 	defer n.server.SetAccountKeys(nil)
 	defer s.startSaleRestore(ctx)()
 	n.health.recordReplicaStart(time.Now(), s.state.GetHeader())
-	machine, err := s.newMachine(recovery, missingVoteEpoch)
+	s.machine, err = s.newMachine(recovery, missingVoteEpoch)
 	*recovery = storage.Recovery{}
 	if err != nil {
 		return fmt.Errorf("restore the replica: %w", err)
@@ -130,7 +135,7 @@ func (s *session) runReplica(ctx context.Context, recovery *storage.Recovery) er
 	loop := &eventLoop{
 		loopInput: loopInput{received: n.transport.Receive(), submissions: n.submissions, queries: n.queries},
 		host:      s,
-		machine:   machine,
+		machine:   s.machine,
 		self:      n.Self,
 		wal:       s.startWALWriter(),
 		delays:    n.metrics.delays,
@@ -150,7 +155,7 @@ func buildTiming(configured config.Timing, sampleSize int) replica.Timing {
 		time.Duration(configured.TickMillis)*time.Millisecond, time.Duration(configured.BatchIntervalMillis)*time.Millisecond)
 }
 
-func (s *session) newMachine(recovery *storage.Recovery, missingVoteEpoch uint64) (replica.Machine, error) {
+func (s *session) newMachine(recovery *storage.Recovery, missingVoteEpoch uint64) (Machine, error) {
 	n := s.node
 	conflict, err := readConflict(n.options.Config.Storage.DataDirectory)
 	if err != nil {
@@ -161,11 +166,10 @@ func (s *session) newMachine(recovery *storage.Recovery, missingVoteEpoch uint64
 		Genesis:           n.Genesis,
 		Membership:        n.Membership,
 		Self:              n.Self,
-		Keyring:           n.keyring,
+		SaveChange:        newChangeSaver(n.options.Config),
 		Ledger:            recovery.State,
 		Store:             s.store,
 		Egress:            s.scheduler,
-		Timing:            buildTiming(n.options.Config.Timing, n.Genesis.Parameters.SampleSize),
 		MaxMessageBytes:   transport.GetMaxMessageBytes(n.options.Config.Transport.MaxDatagramBytes),
 		Certificate:       recovery.Certificate,
 		IsStale:           recovery.IsStale,
@@ -184,17 +188,19 @@ func (s *session) newMachine(recovery *storage.Recovery, missingVoteEpoch uint64
 		configuration.FirstStampNumber = n.guard.GetFirstStampNumber()
 	}
 	_, _ = rand.Read(configuration.Seed[:]) // It never returns an error.
+	supervised := replica.SupervisorConfig{Config: configuration, GetKeyring: n.getKeyring, GetTiming: n.getTiming, SignOperation: keyring.New(n.Seed, nil).Sign}
+	if n.options.CreateMachine != nil {
+		return n.options.CreateMachine(supervised)
+	}
+	return replica.NewSupervisor(time.Now(), supervised)
+}
+
+func (n *node) getTiming(members *membership.Configuration) replica.Timing {
+	timing := buildTiming(n.options.Config.Timing, members.Parameters.SampleSize)
 	if n.options.EditTiming != nil {
-		n.options.EditTiming(&configuration.Timing)
+		n.options.EditTiming(&timing)
 	}
-	created, err := replica.New(time.Now(), configuration)
-	if err != nil {
-		return nil, err
-	}
-	if n.options.WrapMachine != nil {
-		return n.options.WrapMachine(configuration, created), nil
-	}
-	return created, nil
+	return timing
 }
 
 // syncState installs a certified image from peers in the store. No replica runs meanwhile.
@@ -204,7 +210,7 @@ func (s *session) syncState(ctx context.Context) error {
 	n.health.setUnavailable(reason)
 	n.logger.Info("state sync started")
 	client := statesync.NewClient(statesync.ClientConfig{
-		Store: s.store, Genesis: n.Genesis, Self: n.Self, Keyring: n.keyring, Send: n.transport.Send, Logger: n.logger,
+		Store: s.store, Genesis: n.Genesis, Self: n.Self, Membership: n.Membership, Send: n.transport.Send, Logger: n.logger,
 		ReportProgress: func(progress statesync.Progress) { n.health.setUnavailable(reason + ": " + progress.String()) },
 	})
 	n.approvals.stopReading()
@@ -241,7 +247,7 @@ func (s *session) routeMessage(now time.Time, received transport.Received) bool 
 	if len(received.Payload) > 0 {
 		switch kind := wire.Kind(received.Payload[0]); {
 		case kind == wire.KindSurveyRequest, kind == wire.KindSurveyReply:
-			s.node.health.surveyor.HandleMessage(now, received.From, received.Payload)
+			s.node.health.view.Load().handleSurveyMessage(now, received)
 			return false
 		case kind.IsStateSync():
 			s.syncServer.HandleMessage(received.From, received.Payload)
@@ -287,6 +293,7 @@ func (s *session) publishStatus(now time.Time, status replica.Status) {
 	s.node.server.SetSaleWaitsEnabled(status.IsReady && !status.IsIsolated)
 	s.node.health.setStatus(now, status)
 	s.node.vouch.recordStatus(&status)
+	s.tickMembership(&status)
 	s.storeConflict(status.Conflict)
 	s.node.threads.sampleUsage(now)
 }

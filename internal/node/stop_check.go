@@ -7,6 +7,7 @@ import (
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/linksurvey"
 	"voltra.dev/voltra/internal/params"
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
 )
 
@@ -17,9 +18,13 @@ const (
 )
 
 // newSurveyor surveys periodically only with a complete sample. In a larger network, the period would be minutes.
-func (n *node) newSurveyor() *linksurvey.Surveyor {
-	configuration := linksurvey.Config{ValidatorCount: len(n.Genesis.Validators), Self: n.Self, Send: n.transport.Send, ListLinks: n.health.listLinks}
-	if n.Genesis.Parameters.IsSampleComplete() {
+func (n *node) newSurveyor(view *memberView) *linksurvey.Surveyor {
+	configuration := linksurvey.Config{
+		ValidatorCount: len(view.members.Validators), Self: protocol.ValidatorIndex(view.selfIndex),
+		Send:      func(messages []protocol.Message) { n.transport.Send(view.addressByPeerID(messages)) },
+		ListLinks: func(now time.Time) []bool { return n.health.listLinks(view, now) },
+	}
+	if view.members.Parameters.IsSampleComplete() {
 		configuration.Period = max(time.Duration(configuration.ValidatorCount)*surveyPeriodPerPeer, minSurveyPeriod)
 	}
 	return linksurvey.New(configuration)
@@ -27,22 +32,35 @@ func (n *node) newSurveyor() *linksurvey.Surveyor {
 
 // listLinks implements linksurvey.Config.ListLinks. With a complete sample, every voting peer sends statuses,
 // so a link also needs a recent one. A peer that only claims to vote then has no links.
-func (h *health) listLinks(now time.Time) []bool {
+func (h *health) listLinks(view *memberView, now time.Time) []bool {
 	if current := h.status.Load(); current.State != replica.StateVoting || current.HasLostVotes || !h.isReady(now) {
 		return nil
 	}
-	paths, needsStatus := h.getReport().Paths, h.identity.Genesis.Parameters.IsSampleComplete()
+	paths, needsStatus := view.orderPaths(h.getReport()).Paths, view.members.Parameters.IsSampleComplete()
 	links := make([]bool, len(paths))
 	for index, path := range paths {
-		links[index] = path.IsAnswering && (!needsStatus || isRecent(&h.peerStatusOffsets[index], now.Sub(h.startTime), recentWindow))
+		links[index] = path.IsAnswering && (!needsStatus || isRecent(&h.peerStatusOffsets[view.getPeerID(index)], now.Sub(h.startTime), recentWindow))
 	}
 	return links
 }
 
 // StartStopCheck implements api.Backend.
 func (n *node) StartStopCheck() (done <-chan struct{}, getResult func() api.StopCheck) {
-	survey := n.health.surveyor.RequestSurvey()
-	return survey.Done, func() api.StopCheck { return buildStopCheck(&survey.Result, n.Genesis.Parameters) }
+	view := n.health.view.Load()
+	if view.surveyor == nil {
+		closed := make(chan struct{})
+		close(closed)
+		return closed, n.checkObserverStop
+	}
+	survey := view.surveyor.RequestSurvey()
+	return survey.Done, func() api.StopCheck { return buildStopCheck(&survey.Result, view.members.Parameters) }
+}
+
+func (n *node) checkObserverStop() api.StopCheck {
+	if state, _ := n.GetGovernance(); state == nil || state.FindCandidate(n.Self) != nil {
+		return api.StopCheck{Message: "this validator has no seat yet, but the next configuration can need its votes"}
+	}
+	return api.StopCheck{IsSafe: true, Message: "this validator has no seat"}
 }
 
 // buildStopCheck permits a stop if at most FaultyCount validators are absent afterwards. A mere quorum would not keep the rounds running.

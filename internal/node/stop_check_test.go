@@ -18,7 +18,7 @@ import (
 func TestLinkNeedsAnsweredProbesAndARecentStatus(t *testing.T) {
 	now := time.Now()
 	network := &genesis.Genesis{Validators: make([]genesis.Validator, 5), Parameters: params.Parameters{ValidatorCount: 5, SampleSize: 5}}
-	h := newHealth(now, &Identity{Genesis: network}, slog.New(slog.DiscardHandler))
+	h := newHealth(now, newTestIdentity(network), slog.New(slog.DiscardHandler))
 	h.getReport = func() transport.Report {
 		return transport.Report{Paths: []transport.PathReport{{}, {IsAnswering: true}, {IsAnswering: true}, {IsAnswering: true}, {}}}
 	}
@@ -28,9 +28,9 @@ func TestLinkNeedsAnsweredProbesAndARecentStatus(t *testing.T) {
 	h.recordMessage(now, transport.Received{From: 1, Payload: status})
 	h.recordMessage(now, transport.Received{From: 2, Payload: wire.NewMessage(wire.KindSurveyReply)})
 	h.recordMessage(now, transport.Received{From: 4, Payload: status})
-	require.Nil(t, h.listLinks(now), "the validator does not vote")
+	require.Nil(t, h.listLinks(h.view.Load(), now), "the validator does not vote")
 	h.setStatus(now, replica.Status{State: replica.StateVoting, IsReady: true, ContactDuration: time.Minute})
-	require.Equal(t, []bool{false, true, false, false, false}, h.listLinks(now))
+	require.Equal(t, []bool{false, true, false, false, false}, h.listLinks(h.view.Load(), now))
 }
 
 func TestStopLeavesAtMostAFifthAbsent(t *testing.T) {

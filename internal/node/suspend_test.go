@@ -21,7 +21,7 @@ func (c *suspendCounter) HandleSuspend() { c.suspendCount++ }
 
 func TestValidatorIsNotReadyBetweenASuspendAndItsNextStatus(t *testing.T) {
 	n := &node{logger: slog.New(slog.DiscardHandler), suspends: newSuspendDetector()}
-	n.health = newHealth(time.Now(), &Identity{Genesis: &genesis.Genesis{}}, n.logger)
+	n.health = newHealth(time.Now(), newTestIdentity(&genesis.Genesis{}), n.logger)
 	machine, ready := &suspendCounter{}, replica.Status{IsReady: true, ContactDuration: time.Hour}
 	loop := &eventLoop{host: &session{node: n}, machine: machine}
 	n.health.setStatus(time.Now(), ready)

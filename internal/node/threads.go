@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/params"
 )
 
 const (
@@ -31,8 +31,8 @@ type wakeUps struct {
 
 // chooseWakeUps uses fewer threads if the sample is the whole network, whose rounds fit a tick with room to spare.
 // In a larger network a datagram arrives in every millisecond, so readInterval alone determines the number of wake-ups.
-func chooseWakeUps(network *genesis.Genesis) wakeUps {
-	if network.Parameters.IsSampleComplete() {
+func chooseWakeUps(parameters params.Parameters) wakeUps {
+	if parameters.IsSampleComplete() {
 		return wakeUps{readInterval: 3 * time.Millisecond, twoThreadCores: 1.1}
 	}
 	return wakeUps{readInterval: 5 * time.Millisecond}

@@ -86,6 +86,9 @@ func (m *Monitor) holdsCheckpointsOf(header *snow.StatusHeader) bool {
 	if header.HighestCertificate != m.env.GetHeader().Number {
 		return header.HighestCertificate < m.env.GetHeader().Number
 	}
+	if applied := m.env.GetHeader(); applied.BoundaryNumber == applied.Number+1 {
+		return header.LockRank == 0 // R20: after the boundary's certificate, other validators than the sample decide payments.
+	}
 	closing := &m.closing
 	if rank := m.env.GetCheckpointLock().GetLockRank(); rank > closing.heldLockRank && m.env.GetCheckpointLock().HoldsLockedBatches() {
 		closing.heldLockRank = rank

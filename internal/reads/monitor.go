@@ -118,3 +118,9 @@ func (m *Monitor) listLiveEpochs() [protocol.LiveEpochCount]uint64 {
 	number := m.env.GetHeader().Number
 	return [...]uint64{number + 1, number + 2}
 }
+
+// canHaveSignedBoundary reports whether a validator with checkpoint applied confirms nothing, because the next configuration can run without it (R20).
+func (m *Monitor) canHaveSignedBoundary(applied uint64) bool {
+	boundary := m.env.GetHeader().BoundaryNumber
+	return boundary != 0 && applied+1 >= boundary
+}

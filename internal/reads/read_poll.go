@@ -165,7 +165,7 @@ func (m *Monitor) tickReadPolls(now time.Time) {
 			continue
 		}
 		if state.findMetThreshold(poll, func(reply *pollReply) bool {
-			return reply.progress.Applied < m.env.GetHeader().Number+MaxCertificateLag
+			return reply.progress.Applied < m.env.GetHeader().Number+MaxCertificateLag && !m.canHaveSignedBoundary(reply.progress.Applied)
 		}) >= 0 {
 			state.confirmedAt = max(state.confirmedAt, poll.startedAt)
 		}

@@ -40,7 +40,9 @@ type Config struct {
 	// Random has a new seed at each start.
 	Random *rand.Rand
 
-	IsStale bool
+	// IsContinuing means that this process had all its live votes when it applied the boundary before Members.
+	IsContinuing bool
+	IsStale      bool
 	// IsVouched means that the operator has declared the disk current.
 	IsVouched bool
 	// HasLostVotes means that the operator has vouched for the disk although it can lack votes, also before an earlier start.
@@ -173,6 +175,9 @@ func New(now time.Time, config Config, env Env) (*Machine, error) {
 	}
 	if err := restoreReservations(); err != nil {
 		return nil, err
+	}
+	if config.IsContinuing {
+		m.continueVoting()
 	}
 	return m, nil
 }

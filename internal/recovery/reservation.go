@@ -122,6 +122,9 @@ func (m *Machine) computeReservationDigest(signed *EpochReservation) protocol.Ha
 	if signed.StartMillis != 0 {
 		content = binary.BigEndian.AppendUint64(content, signed.StartMillis)
 	}
+	if members := m.config.Members; members.Number > 0 { // R20: a reservation of another configuration proves no rollback.
+		content = append(content, members.Hash[:]...)
+	}
 	return protocol.ComputeDigest(reservationDomain, m.config.Members.NetworkID, content)
 }
 

@@ -71,6 +71,7 @@ func (m *Machine) restoreSavedState() error {
 	if state.saved, err = decodeReservations(m.config.Reservations, state.logged); err != nil {
 		return fmt.Errorf("restore the reservations: %w", err)
 	}
+	m.openBoundaryTest()
 	state.fenceNumber = m.getAppliedNumber()
 	state.startLostEpoch = state.saved.lostEpoch
 	state.recoveredNumber = max(state.recoveredNumber, state.saved.recoveredNumber)

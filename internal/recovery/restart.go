@@ -100,7 +100,7 @@ func (m *Machine) countNormalPathReplies() int {
 func (m *Machine) isNetworkStalled(now time.Time) bool {
 	parameters := m.parameters
 	isQuorumImpossible := !m.hasVotingQuorum && m.counts.followingCount+m.counts.resumingCount+1 > parameters.ValidatorCount-parameters.Quorum
-	return m.getHighestNumber() == 0 || isQuorumImpossible || m.isCertificateOverdue(now)
+	return m.getHighestNumber() == m.getBoundaryNumber() || isQuorumImpossible || m.isCertificateOverdue(now)
 }
 
 // queryProgress asks the validators whose answer can still change the result. Once c is known it asks

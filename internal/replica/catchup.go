@@ -6,6 +6,7 @@ import (
 
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/catchup"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -14,8 +15,9 @@ import (
 func (r *Replica) newDownloader(now time.Time) *catchup.Downloader {
 	config := &r.config
 	return catchup.NewDownloader(now, catchup.Config{
-		Genesis: config.Genesis, Membership: config.Membership, Members: r.members, Self: config.Self, Keyring: config.Keyring, Cache: config.Cache,
-		Actions: &r.output.Actions, Random: r.random, Nonce: r.recovery.GetNonce(),
+		Genesis: config.Genesis, Membership: config.Membership, Members: r.members, Self: config.Self, Cache: config.Cache,
+		GetKeyring: func(*membership.Configuration) protocol.Keyring { return config.Keyring },
+		Actions:    &r.output.Actions, Random: r.random, Nonce: r.recovery.GetNonce(),
 		Certificate: config.Certificate, IsArchive: config.IsArchive, FollowsStateSync: config.FollowsStateSync,
 	}, catchup.Env{
 		GetTime:         r.getTime,

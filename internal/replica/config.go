@@ -72,6 +72,13 @@ type Config struct {
 	Self       protocol.ValidatorIndex
 	Keyring    protocol.Keyring
 	Cache      protocol.Cache
+	// SaveChange makes a change durable before Membership has it.
+	SaveChange func(*membership.Change) error
+	// The Supervisor sets the next three fields. SelectOperations returns the governance operations for a proposal, and
+	// OnOperations receives those of an applied one. IsContinuing is recovery.Config.IsContinuing.
+	SelectOperations func() [][]byte
+	OnOperations     func([][]byte)
+	IsContinuing     bool
 	// Ledger is at the last stored checkpoint.
 	Ledger ledger.Ledger
 	Store  Store

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"voltra.dev/voltra/internal/egress"
@@ -13,7 +14,7 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// Machine is what a host runs on one event loop. *Replica implements it, and the lab's faulty validators wrap it.
+// Machine is what a host runs on one event loop. *Supervisor and *Replica implement it, and the lab's faulty validators wrap the latter.
 type Machine interface {
 	// HandleMessage can retain message, unless its kind is wire.KindStatus.
 	HandleMessage(now time.Time, from protocol.ValidatorIndex, message []byte)
@@ -68,6 +69,16 @@ func (o *Output) moveTo(taken *Output) {
 	}, *o
 }
 
+// appendOutput adds the work of other to o.
+func (o *Output) appendOutput(other *Output) {
+	o.Messages, o.SyncedMessages = append(o.Messages, other.Messages...), append(o.SyncedMessages, other.SyncedMessages...)
+	o.Records, o.Jobs = append(o.Records, other.Records...), append(o.Jobs, other.Jobs...)
+	o.Replies, o.Finalized = append(o.Replies, other.Replies...), append(o.Finalized, other.Finalized...)
+	o.Batches, o.Applied = append(o.Batches, other.Batches...), append(o.Applied, other.Applied...)
+	o.NextTick, o.NeedsSnapshot = cmp.Or(other.NextTick, o.NextTick), o.NeedsSnapshot || other.NeedsSnapshot
+	o.Veto, o.Fatal = cmp.Or(o.Veto, other.Veto), cmp.Or(o.Fatal, other.Fatal)
+}
+
 func resetSlice[T any](values []T) []T {
 	clear(values)
 	return values[:0]
@@ -91,6 +102,8 @@ type Status struct {
 	State State
 	// IsReady means that the validator may answer terminals.
 	IsReady, IsStale bool
+	// IsObserver means that the validator only downloads checkpoints, because it has no seat or is in an earlier configuration.
+	IsObserver bool
 	// IsIsolated means that the validator declines payments, because it hears too few others to learn their outcomes.
 	IsIsolated bool
 	// ContactDuration is the time from this status after which IsReady no longer holds.

@@ -67,6 +67,8 @@ type Replica struct {
 	reviewer *proposalReviewer
 	// conflict is nil unless the replica has stopped.
 	conflict *Conflict
+	// ending is nil until the boundary is certified.
+	ending *ending
 
 	peers []peerState
 	idle  idleState
@@ -210,7 +212,7 @@ func (r *Replica) SetTiming(timing Timing) {
 
 // HandleMessage implements Machine.
 func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, message []byte) {
-	if len(message) == 0 || int(from) >= len(r.peers) || r.conflict != nil {
+	if len(message) == 0 || int(from) >= len(r.peers) && !isObserverRequest(wire.Kind(message[0])) || r.conflict != nil || r.ending != nil && r.hasPassedBoundary() {
 		return
 	}
 	r.now = now
@@ -275,6 +277,12 @@ func (r *Replica) Tick(now time.Time) time.Time {
 		r.gateway.ExpireRequests(now)
 		return now.Add(fastpath.RefreshInterval)
 	}
+	if r.ending != nil {
+		if !r.hasPassedBoundary() {
+			r.tickCheckpoint(now)
+		}
+		return now.Add(r.config.Timing.Tick)
+	}
 	r.prober.Tick(now, r.config.Timing.Tick)
 	r.recordOutageVoids(now)
 	r.recovery.TickRestart(now)
@@ -313,12 +321,14 @@ func (r *Replica) Submit(now time.Time, submission gateway.Submission) {
 	r.now = now
 	r.idle.recordRequest(now)
 	if !r.isReady() || r.reads.IsIsolated() {
-		r.output.Replies = append(r.output.Replies, gateway.Reply{
-			RequestID: submission.RequestID, Outcome: payment.Outcome{ID: submission.Payment.ID}, Decline: gateway.DeclineNotReady,
-		})
+		r.output.Replies = append(r.output.Replies, buildNotReadyReply(&submission))
 		return
 	}
 	r.gateway.Submit(now, submission)
+}
+
+func buildNotReadyReply(submission *gateway.Submission) gateway.Reply {
+	return gateway.Reply{RequestID: submission.RequestID, Outcome: payment.Outcome{ID: submission.Payment.ID}, Decline: gateway.DeclineNotReady}
 }
 
 // TakeOutput implements Machine.

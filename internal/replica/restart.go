@@ -19,7 +19,7 @@ func (r *Replica) newRecovery(now time.Time, hasRecords bool) (*recovery.Machine
 	config := &r.config
 	return recovery.New(now, recovery.Config{
 		Members: r.members, Self: config.Self, Keyring: config.Keyring, Store: config.Store, Actions: &r.output.Actions, Random: r.random,
-		IsStale: config.IsStale, IsVouched: config.IsVouched, HasLostVotes: config.HasLostVotes, FollowsStateSync: config.FollowsStateSync,
+		IsContinuing: config.IsContinuing, IsStale: config.IsStale, IsVouched: config.IsVouched, HasLostVotes: config.HasLostVotes, FollowsStateSync: config.FollowsStateSync,
 		MissingVoteEpoch: config.MissingVoteEpoch, FirstStampNumber: config.FirstStampNumber,
 		RecoveredNumber: config.RecoveredNumber, Reservations: config.Reservations, HasStoppedCleanly: config.HasStoppedCleanly, HasRecords: hasRecords,
 	}, recovery.Env{
@@ -60,6 +60,10 @@ func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []
 	reader := wire.NewReader(message[1:])
 	nonce := reader.ReadUvarint()
 	if reader.Finish() != nil {
+		return
+	}
+	if int(from) >= len(r.peers) { // an observer
+		r.output.Send(recovery.Progress{Nonce: nonce, HighestNumber: r.downloader.GetHighestNumber(), AppliedNumber: r.header.Number}.Encode(), from)
 		return
 	}
 	r.output.Send(r.recovery.BuildProgress(from, nonce).Encode(), from)

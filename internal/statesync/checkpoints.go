@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -23,8 +24,9 @@ const (
 
 // CheckpointFetcher downloads past checkpoints for an archive, from whichever validators have them.
 type CheckpointFetcher struct {
-	send    func([]protocol.Message)
-	replies chan checkpointReply
+	send      func([]protocol.Message)
+	listPeers func() []membership.PeerID
+	replies   chan checkpointReply
 	// peers starts with the one that delivered the last checkpoint. Only FetchCheckpoint uses it.
 	peers []protocol.ValidatorIndex
 	// transferTime estimates how long a checkpoint takes to arrive. It is 0 after a search that found none.
@@ -46,15 +48,22 @@ type checkpointReply struct {
 	transferTime time.Duration
 }
 
-// NewCheckpointFetcher returns a fetcher that requests through send, which must not block.
-func NewCheckpointFetcher(validatorCount int, self protocol.ValidatorIndex, send func([]protocol.Message)) *CheckpointFetcher {
-	f := &CheckpointFetcher{send: send, replies: make(chan checkpointReply, checkpointGroupSize), awaited: map[protocol.ValidatorIndex]checkpointRequest{}}
-	for _, index := range rand.Perm(validatorCount) {
-		if peer := protocol.ValidatorIndex(index); peer != self {
-			f.peers = append(f.peers, peer)
-		}
+// NewCheckpointFetcher returns a fetcher that requests through send, which must not block. listPeers returns a new slice of the other members.
+func NewCheckpointFetcher(listPeers func() []membership.PeerID, send func([]protocol.Message)) *CheckpointFetcher {
+	return &CheckpointFetcher{send: send, listPeers: listPeers, replies: make(chan checkpointReply, checkpointGroupSize), awaited: map[protocol.ValidatorIndex]checkpointRequest{}}
+}
+
+// updatePeers draws a new order if the members have changed.
+func (f *CheckpointFetcher) updatePeers() {
+	peers := f.listPeers()
+	if slices.Sort(peers); slices.Equal(peers, slices.Sorted(slices.Values(f.peers))) {
+		return
 	}
-	return f
+	rand.Shuffle(len(peers), func(first, second int) { peers[first], peers[second] = peers[second], peers[first] })
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.peers = peers
+	clear(f.awaited)
 }
 
 // HandleMessage queues a requested reply without blocking, and ignores any other message.
@@ -77,6 +86,7 @@ func (f *CheckpointFetcher) HandleMessage(from protocol.ValidatorIndex, encoded 
 // FetchCheckpoint asks each peer at most once for a part of a checkpoint, until isValid accepts a reply. Package archive defines the parts.
 // It must not run concurrently with itself.
 func (f *CheckpointFetcher) FetchCheckpoint(ctx context.Context, number uint64, part int, isValid func(encoded []byte) bool) (isFound bool) {
+	f.updatePeers()
 	request := message{kind: kindCheckpointRequest, number: number, chunkIndex: part}
 	timeout := min(max(checkpointTimeout, transferTimeFactor*f.transferTime), maxTransferTimeout)
 	for start, size := 0, 1; start < len(f.peers) && ctx.Err() == nil; start, size = start+size, checkpointGroupSize {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -14,7 +15,7 @@ func TestFetcherFindsTheOnlyHolderAmongSilentAndLyingPeers(t *testing.T) {
 		const validatorCount, holder, lastNumber = 200, 137, 3
 		var fetcher *CheckpointFetcher
 		requestCounts := map[uint64]int{}
-		fetcher = NewCheckpointFetcher(validatorCount, 0, func(messages []protocol.Message) {
+		fetcher = NewCheckpointFetcher(newPeerLister(validatorCount), func(messages []protocol.Message) {
 			request, err := decodeMessage(messages[0].Payload)
 			require.NoError(t, err)
 			for _, peer := range messages[0].To {
@@ -43,3 +44,13 @@ func TestFetcherFindsTheOnlyHolderAmongSilentAndLyingPeers(t *testing.T) {
 
 // ReadCheckpointPart completes ImageSource for the tests of image transfers.
 func (*image) ReadCheckpointPart(uint64, int) []byte { return nil }
+
+// newPeerLister returns the function that lists the peers of validator 0.
+func newPeerLister(validatorCount int) func() []membership.PeerID {
+	return func() (peerIDs []membership.PeerID) {
+		for index := 1; index < validatorCount; index++ {
+			peerIDs = append(peerIDs, membership.PeerID(index))
+		}
+		return peerIDs
+	}
+}

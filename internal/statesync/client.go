@@ -12,6 +12,7 @@ import (
 
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/internal/storage/imagefile"
@@ -36,8 +37,9 @@ var ErrNoImage = errors.New("no peer offers a certified image above the stored c
 type ClientConfig struct {
 	Store   *storage.Store
 	Genesis *genesis.Genesis
-	Self    protocol.ValidatorIndex
-	Keyring protocol.Keyring
+	// Membership has the keys that certify images. The members of its latest configuration are asked.
+	Membership *membership.History
+	Self       membership.PeerID
 	// Send must not block.
 	Send func([]protocol.Message)
 	// ReportProgress is optional. It is called on the goroutine of Run.
@@ -83,8 +85,8 @@ func NewClient(config ClientConfig) *Client {
 	if config.ReportProgress == nil {
 		config.ReportProgress = func(Progress) {}
 	}
-	validatorCount := len(config.Genesis.Validators)
-	return &Client{config: config, inbox: newInbox(validatorCount), isBanned: make([]bool, validatorCount), owesOffer: make([]bool, validatorCount)}
+	const count = membership.PeerIDCount
+	return &Client{config: config, inbox: newInbox(count), isBanned: make([]bool, count), owesOffer: make([]bool, count)}
 }
 
 // HandleMessage queues a reply without blocking, and ignores any other message. It retains encoded.
@@ -135,8 +137,9 @@ func (c *Client) banPeer(peer protocol.ValidatorIndex, cause error) {
 
 // shufflePeers returns the other validators that are not banned, in random order.
 func (c *Client) shufflePeers() (peers []protocol.ValidatorIndex) {
-	for _, index := range rand.Perm(len(c.isBanned)) {
-		if peer := protocol.ValidatorIndex(index); peer != c.config.Self && !c.isBanned[peer] {
+	validators := c.config.Membership.GetLatest().Validators
+	for _, index := range rand.Perm(len(validators)) {
+		if peer := validators[index].PeerID; peer != c.config.Self && !c.isBanned[peer] {
 			peers = append(peers, peer)
 		}
 	}
@@ -210,7 +213,7 @@ func (c *Client) verifyOffer(offer message) (*target, error) {
 	if number := manifest.GetHeader().Number; number != offer.number {
 		return nil, fmt.Errorf("the offer of image %d holds snapshot %d", offer.number, number)
 	}
-	if err := descriptor.VerifyCertificates(c.config.Genesis, c.config.Keyring, manifest.GetHeader()); err != nil {
+	if err := descriptor.VerifyCertificates(c.config.Membership, manifest.GetHeader()); err != nil {
 		return nil, err
 	}
 	return &target{descriptor: descriptor, manifest: manifest}, nil

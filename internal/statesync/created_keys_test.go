@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/storage/imagefile"
 	"voltra.dev/voltra/internal/storage/storagetest"
@@ -75,7 +76,7 @@ func syncOverLink(t testing.TB, chain *storagetest.Chain, source ImageSource, by
 		defer servers[index].Close()
 	}
 	client := NewClient(ClientConfig{
-		Store: store, Genesis: chain.Genesis, Keyring: chain.Keyrings[0],
+		Store: store, Genesis: chain.Genesis, Membership: membership.NewHistory(chain.Genesis),
 		ReportProgress: func(progress Progress) { reports = append(reports, progress) },
 		Send: func(messages []protocol.Message) {
 			for _, to := range messages[0].To {

@@ -169,7 +169,7 @@ func (f *fetcher) isImageRare() bool {
 			lackingCount++
 		}
 	}
-	return lackingCount > f.config.Genesis.Parameters.FaultyCount
+	return lackingCount > f.config.Membership.GetLatest().Parameters.FaultyCount
 }
 
 // isImagePruned reports whether the image is rare, and every peer that offered it has since answered that it lacks it.

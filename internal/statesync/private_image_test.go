@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/storage/storagetest"
 )
 
@@ -32,7 +33,7 @@ func TestImageBetweenTheIntervalsIsNotSelected(t *testing.T) {
 	f := newFixture(t)
 	store, _ := storagetest.OpenStore(t, f.GetOptions(storagetest.NewFormattedFiles(t)))
 	network := *f.Genesis
-	client := NewClient(ClientConfig{Store: store, Genesis: &network, Keyring: f.Keyrings[0]})
+	client := NewClient(ClientConfig{Store: store, Genesis: &network, Membership: membership.NewHistory(&network)})
 	offer := received{from: 1, message: message{kind: kindOffer, number: oldImage, payload: f.images[oldImage].descriptor.Encode()}}
 	require.NotNil(t, client.selectTarget([]received{offer}))
 	network.ImageInterval = oldImage - 1

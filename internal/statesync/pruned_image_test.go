@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/storage/storagetest"
 )
@@ -46,7 +47,7 @@ func TestLongDownloadKeepsItsImageAtEveryPeer(t *testing.T) {
 		server, startTime := &Server{source: f.images[newImage]}, time.Now()
 		requestTimes := slices.Repeat([]time.Time{startTime}, validatorCount)
 		var client *Client
-		client = NewClient(ClientConfig{Store: store, Genesis: f.Genesis, Keyring: f.Keyrings[0], Send: func(messages []protocol.Message) {
+		client = NewClient(ClientConfig{Store: store, Genesis: f.Genesis, Membership: membership.NewHistory(f.Genesis), Send: func(messages []protocol.Message) {
 			request, err := decodeMessage(messages[0].Payload)
 			require.NoError(t, err)
 			reply, delay := server.buildReply(request), linkDelay

@@ -42,7 +42,7 @@ type Server struct {
 	worker sync.WaitGroup
 
 	mutex sync.Mutex
-	peers []servedPeer // by validator
+	peers []*servedPeer // by peer ID
 }
 
 // requestGroup selects a queue and a Flow. Offers have short timeouts, so they must not wait for the upload of chunks.
@@ -73,7 +73,7 @@ func NewServer(source ImageSource, validatorCount int, isArchive bool, scheduler
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Server{
 		source: source, send: send, quota: quota{validatorCount: validatorCount, isArchive: isArchive}, ctx: ctx, cancel: cancel,
-		wakeUp: make(chan struct{}, 1), peers: make([]servedPeer, validatorCount),
+		wakeUp: make(chan struct{}, 1),
 	}
 	for group := range s.flows {
 		s.flows[group] = scheduler.NewFlow(egress.ClassStateSync)
@@ -90,6 +90,9 @@ func (s *Server) HandleMessage(from protocol.ValidatorIndex, encoded []byte) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for len(s.peers) <= int(from) {
+		s.peers = append(s.peers, &servedPeer{})
+	}
 	if queued := &s.peers[from].requests[request.getGroup()]; len(*queued) < maxQueuedRequests {
 		*queued = append(*queued, request)
 		select {
@@ -108,8 +111,8 @@ func (s *Server) takeRequest(now time.Time, group requestGroup) (from protocol.V
 	defer s.mutex.Unlock()
 	var next *servedPeer
 	delay = time.Hour
-	for index := range s.peers {
-		switch peer := &s.peers[index]; {
+	for index, peer := range s.peers {
+		switch {
 		case len(peer.requests[group]) == 0:
 		case peer.readyAt.After(now):
 			delay = min(delay, peer.readyAt.Sub(now))
@@ -124,6 +127,12 @@ func (s *Server) takeRequest(now time.Time, group requestGroup) (from protocol.V
 	return from, request, 0
 }
 
+func (s *Server) getPeer(peerID protocol.ValidatorIndex) *servedPeer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.peers[peerID]
+}
+
 func (s *Server) serveRequests() {
 	for s.ctx.Err() == nil {
 		now := time.Now()
@@ -132,9 +141,9 @@ func (s *Server) serveRequests() {
 			from, request, delay = s.takeRequest(now, groupData)
 			delay = min(delay, controlDelay)
 		}
-		if peer := &s.peers[from]; delay > 0 {
+		if delay > 0 {
 			s.waitFor(delay, s.wakeUp)
-		} else if !s.quota.admitRequest(now, &peer.usage, request) {
+		} else if peer := s.getPeer(from); !s.quota.admitRequest(now, &peer.usage, request) {
 			peer.readyAt = now.Add(droppedRequestDelay)
 		} else {
 			reply := s.buildReply(request)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/storage/storagetest"
 )
@@ -57,7 +58,7 @@ func TestImageArrivesOverASlowLinkWithFewCopies(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				store, _ := storagetest.OpenStore(t, chain.GetOptions(storagetest.NewFormattedFiles(t)))
 				link, server := &sharedLink{streams: make([][][]byte, peerCount), receivedBytes: make([]int, peerCount)}, &Server{source: source}
-				client := NewClient(ClientConfig{Store: store, Genesis: chain.Genesis, Keyring: chain.Keyrings[0], Send: func(messages []protocol.Message) {
+				client := NewClient(ClientConfig{Store: store, Genesis: chain.Genesis, Membership: membership.NewHistory(chain.Genesis), Send: func(messages []protocol.Message) {
 					link.mutex.Lock()
 					defer link.mutex.Unlock()
 					request, _ := decodeMessage(messages[0].Payload)
@@ -86,7 +87,7 @@ func TestImageArrivesOverASlowLinkWithFewCopies(t *testing.T) {
 func TestSilentGroupsSlowTheSearchForACheckpoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		requestCount := 0
-		fetcher := NewCheckpointFetcher(500, 0, func(requests []protocol.Message) { requestCount += len(requests[0].To) })
+		fetcher := NewCheckpointFetcher(newPeerLister(500), func(requests []protocol.Message) { requestCount += len(requests[0].To) })
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
 		fetcher.FetchCheckpoint(ctx, 1, 0, nil)

@@ -15,7 +15,7 @@ func TestSlowTransfersDoNotInterruptFetching(t *testing.T) {
 		const transferTime = 4 * checkpointTimeout
 		requestCount := 0
 		var fetcher *CheckpointFetcher
-		fetcher = NewCheckpointFetcher(5, 0, func(requests []protocol.Message) {
+		fetcher = NewCheckpointFetcher(newPeerLister(5), func(requests []protocol.Message) {
 			requestCount += len(requests[0].To)
 			request, err := decodeMessage(requests[0].Payload)
 			require.NoError(t, err)

@@ -15,6 +15,7 @@ import (
 
 	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/internal/storage/imagefile"
@@ -89,7 +90,7 @@ type peer struct {
 func (f *fixture) runClient(ctx context.Context, store *storage.Store, peers []peer) (delivered []int, err error) {
 	var mutex sync.Mutex
 	servers := make([]*Server, validatorCount)
-	client := NewClient(ClientConfig{Store: store, Genesis: f.Genesis, Keyring: f.Keyrings[0], Send: func(messages []protocol.Message) {
+	client := NewClient(ClientConfig{Store: store, Genesis: f.Genesis, Membership: membership.NewHistory(f.Genesis), Send: func(messages []protocol.Message) {
 		for _, to := range messages[0].To {
 			if servers[to] != nil {
 				servers[to].HandleMessage(0, messages[0].Payload)
@@ -253,7 +254,7 @@ func TestClient(t *testing.T) {
 
 	t.Run("every mutated descriptor byte is rejected", func(t *testing.T) {
 		store, _ := storagetest.OpenStore(t, f.GetOptions(storagetest.NewFormattedFiles(t)))
-		client := NewClient(ClientConfig{Store: store, Genesis: f.Genesis, Keyring: f.Keyrings[0]})
+		client := NewClient(ClientConfig{Store: store, Genesis: f.Genesis, Membership: membership.NewHistory(f.Genesis)})
 		offer := message{kind: kindOffer, number: newImage, payload: honest.source.descriptor.Encode()}
 		_, err := client.verifyOffer(offer)
 		require.NoError(t, err)

@@ -32,7 +32,7 @@ func (s *Store) decodeApplied(previousHeader, encoded []byte, leaves [][32]byte,
 	if err != nil {
 		return nil, err
 	}
-	bundle, err := checkpoint.DecodeBundle(s.options.membership.GetConfiguration(previous.Number+1), nil, encoded)
+	bundle, err := checkpoint.DecodeBundle(s.options.Membership.GetConfiguration(previous.Number+1), nil, encoded)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/internal/storage/disk"
 	"voltra.dev/voltra/internal/storage/imagefile"
@@ -80,7 +81,7 @@ func (f *keyFixture) requireSmallImage(t *testing.T, options storage.Options) {
 	require.NoError(t, err)
 	require.Less(t, info.Size(), int64(ledger.KeyChunkSize/2))
 	require.EqualValues(t, 3*ledger.KeyChunkSize, imagefile.NewKeyFile(options.FS, options.Directory+"/images").GetSize())
-	_, err = imagefile.Verify(options.FS, imagePath, f.Genesis, f.Accounts)
+	_, err = imagefile.Verify(options.FS, imagePath, f.Genesis, membership.NewHistory(f.Genesis), f.Accounts)
 	require.NoError(t, err)
 	_, recovery = storagetest.OpenStore(t, options)
 	f.requireKeys(t, recovery, 7)
@@ -99,7 +100,7 @@ func (f *keyFixture) checkCrashes(t *testing.T) {
 	})))
 	require.NoError(t, running.runThrough(t, store, recovery.State, 3))
 	published := storagetest.CloneFiles(memory, 0, 0)
-	_, err := imagefile.Verify(published, imagesDirectory+disk.FormatNumberedName(2, ".image"), f.Genesis, f.Accounts)
+	_, err := imagefile.Verify(published, imagesDirectory+disk.FormatNumberedName(2, ".image"), f.Genesis, membership.NewHistory(f.Genesis), f.Accounts)
 	require.NoError(t, err)
 	require.NoError(t, store.Close())
 	for _, crash := range crashes {

@@ -110,7 +110,7 @@ func (o *opener) checkIdentity() error {
 	case found.isFormatted():
 		o.metadata, o.isFormatted = found, true
 		o.metadata.network, o.metadata.self = expected.network, expected.self
-		if found.formattedKey != o.options.Genesis.Validators[o.options.Self].PublicKey { // R13: this key can have voted
+		if found.formattedKey != o.options.PublicKey { // R13: this key can have voted
 			o.metadataError = fmt.Errorf("%w: it was formatted for the public key %x", errNotFormatted, found.formattedKey)
 		}
 	case found.network != expected.network || found.self != expected.self:

@@ -96,7 +96,8 @@ func (o *opener) readBundles(ctx context.Context, firstNumber, endNumber uint64,
 		} else if err != nil {
 			return err
 		}
-		bundle, err := checkpoint.DecodeBundle(o.options.membership.GetConfiguration(number), nil, encoded)
+		// This stage is fewer than governance.MinNoticeEpochs ahead of the state.
+		bundle, err := checkpoint.DecodeBundle(o.recovery.State.GetGovernance().GetConfiguration(number), nil, encoded)
 		if err != nil {
 			return fmt.Errorf("bundle of checkpoint %d: %w: %w", number, err, disk.ErrDamaged)
 		}
@@ -134,7 +135,7 @@ func (o *opener) decodeBatches(ctx context.Context, keys lane.KeySource, input <
 
 func (o *opener) executeItem(item *replayItem, endNumber uint64) error {
 	state := o.recovery.State
-	transition, err := checkpoint.Execute(o.options.membership.GetConfiguration(item.number), state, item.bundle, item.batches, nil)
+	transition, err := checkpoint.Execute(state.GetGovernance().Current, state, item.bundle, item.batches, nil)
 	if err != nil {
 		return fmt.Errorf("execute checkpoint %d: %w: %w", item.number, err, disk.ErrDamaged)
 	}

@@ -54,7 +54,7 @@ type Options struct {
 	Directory string
 	Genesis   *genesis.Genesis
 	Accounts  *ledger.GenesisAccounts
-	Self      protocol.ValidatorIndex
+	Self      membership.PeerID
 	// DiskCapBytes bounds the directory. Only what recovery needs is kept in excess of it. By default it follows the state; see GetDiskCap.
 	DiskCapBytes int64
 	// HistoryIndexBytes bounds the memory of payment lookups, and so their retention: 16 bytes per payment.
@@ -68,12 +68,15 @@ type Options struct {
 	ObserveWrite disk.WriteObserver
 	Logger       *slog.Logger
 	FS           vfs.FS
-
-	membership *membership.History
+	// Membership and PublicKey, which is that of Self, default to those of the genesis.
+	Membership *membership.History
+	PublicKey  [32]byte
 }
 
 func (o *Options) applyDefaults() {
-	o.membership = membership.NewHistory(o.Genesis)
+	if o.Membership == nil {
+		o.Membership, o.PublicKey = membership.NewHistory(o.Genesis), o.Genesis.Validators[o.Self].PublicKey
+	}
 	if o.HistoryIndexBytes <= 0 {
 		o.HistoryIndexBytes = DefaultHistoryIndexBytes
 	}

@@ -123,7 +123,7 @@ func (h *handshaker) scanPeers(now time.Duration) (nextTime time.Duration) {
 		budget, retryInterval := &eagerBudget, progress.retryInterval
 		if remote.isHandshakeRequested.Load() {
 			budget, retryInterval = &requestedBudget, min(retryInterval, maxRequestedRetryInterval)
-		} else if remote.current.Load() != nil {
+		} else if remote.isUnused || remote.current.Load() != nil {
 			progress.own, progress.retryInterval = nil, 0
 			continue
 		}

@@ -41,7 +41,7 @@ type receiver struct {
 }
 
 func newReceiver(t *Transport) *receiver {
-	limits, _ := computeReceiveLimits(len(t.peers))
+	limits, _ := computeReceiveLimits(t.countPeers())
 	return &receiver{Transport: t, limits: limits, states: make([]inboundState, len(t.peers))}
 }
 

@@ -104,8 +104,9 @@ func (w *replayWindow) markReceived(nonce uint64) {
 
 // peer is the state of one remote validator that the goroutines share.
 type peer struct {
-	index   protocol.ValidatorIndex
-	address atomic.Pointer[socketAddress] // nil until the host name is resolved
+	index    protocol.ValidatorIndex
+	isUnused bool
+	address  atomic.Pointer[socketAddress] // nil until the host name is resolved
 	// records holds the addresses of the host name. It is nil for a peer with an IP address.
 	records          atomic.Pointer[[]*socketAddress]
 	streamFailureEnd atomic.Int64 // an uptime

@@ -61,7 +61,7 @@ type counters struct {
 
 // GetStats returns the current totals.
 func (t *Transport) GetStats() Stats {
-	c := &t.counters
+	c := t.counters
 	return Stats{
 		SentDatagrams: c.sentDatagrams.loadTraffic(), ReceivedDatagrams: c.receivedDatagrams.loadTraffic(),
 		SentStreamBytes: c.sentStreamBytes.Load(), ReceivedStreamBytes: c.receivedStreamBytes.Load(),

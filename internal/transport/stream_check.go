@@ -62,7 +62,7 @@ func (c *streamChecker) run() {
 // listCandidates returns the peers that answer over UDP or, if none does, all peers.
 func (c *streamChecker) listCandidates() (candidates []*peer, isIsolated bool) {
 	for index := range c.peers {
-		if remote := &c.peers[index]; remote.index != c.config.Self {
+		if remote := &c.peers[index]; remote.index != c.config.Self && !remote.isUnused {
 			candidates = append(candidates, remote)
 		}
 	}
@@ -90,7 +90,7 @@ func (c *streamChecker) checkPeers(candidates []*peer, isIsolated bool, timeout 
 		}
 	}
 	last, result := c.result.Load(), streamCheckResult{isIsolated: isIsolated, hasConnected: connectedCount > 0}
-	switch minPeerCount := min(maxCheckedPeerCount, len(c.peers)) / 2; {
+	switch minPeerCount := min(maxCheckedPeerCount, c.countPeers()) / 2; {
 	case isIsolated:
 	case connectedCount == 0 && len(candidates) >= minPeerCount:
 		result.outboundFailureCount = last.outboundFailureCount + 1

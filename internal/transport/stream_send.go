@@ -63,7 +63,7 @@ type streams struct {
 }
 
 func newStreams(t *Transport, listener net.Listener) *streams {
-	_, receiveLimit := computeReceiveLimits(len(t.peers))
+	_, receiveLimit := computeReceiveLimits(t.countPeers())
 	return &streams{Transport: t, listener: listener, receiveLimit: receiveLimit, storage: newStreamStorage(maxStreamStorageBytes),
 		outbound: map[protocol.ValidatorIndex]*outboundStream{}, inbound: map[protocol.ValidatorIndex]*inboundStream{}}
 }
@@ -151,13 +151,13 @@ func (s *streams) serveOutbound(remote *peer, stream *outboundStream) {
 		// A connection that was open before can belong to the peer's previous process, so its failure is retried.
 		err := net.ErrClosed
 		if writer != nil {
-			err = writer.writeMessage(message.payload, &s.counters)
+			err = writer.writeMessage(message.payload, s.counters)
 		}
 		if err != nil && s.getUptime()-message.dueTime < streamTimeout {
 			writer.closeConnection()
 			writer, err = s.dialStream(s.lifetime, remote)
 			if s.recordDial(remote, err); err == nil {
-				err = writer.writeMessage(message.payload, &s.counters)
+				err = writer.writeMessage(message.payload, s.counters)
 			}
 			if err != nil {
 				s.config.Logger.Debug("stream send failed", "peer", remote.index, "error", err)

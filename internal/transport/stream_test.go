@@ -64,7 +64,7 @@ func TestReceiverEnforcesSizeAndCarrier(t *testing.T) {
 	receiver, sender := startPair(t, createConfigs(t, 2))
 	for _, payload := range [][]byte{createPayload(wire.KindStatus, 100), createPayload(wire.KindShard, 1<<20), createPayload(255, 1)} {
 		writer := openStream(t, sender, 0)
-		_ = writer.writeMessage(payload, &sender.counters) // It can fail, because the receiver closes the stream.
+		_ = writer.writeMessage(payload, sender.counters) // It can fail, because the receiver closes the stream.
 		waitUntil(t, "the receiver closes the stream", func() bool { return writer.connection.SetDeadline(time.Time{}) != nil })
 		if traffic := receiver.GetStats().ReceivedByKind[wire.Kind(payload[0])]; traffic.Count > 0 {
 			t.Errorf("a stream delivered kind %d with %d bytes", payload[0], len(payload))

@@ -60,7 +60,7 @@ type Config struct {
 	NetworkID  payment.NetworkID
 	Self       protocol.ValidatorIndex
 	PrivateKey [32]byte
-	// Peers lists every validator by index, including Self.
+	// Peers lists every validator by peer ID, including Self. An unused ID has the zero Peer.
 	Peers []Peer
 	// ListenAddress defaults to the address of Self in Peers.
 	ListenAddress string
@@ -91,7 +91,7 @@ type Transport struct {
 	peers      []peer
 	socket     *datagramSocket
 	inbox      *inbox
-	counters   counters
+	counters   *counters
 	sender     *sender
 	handshaker *handshaker
 	prober     *prober
@@ -110,7 +110,10 @@ type Transport struct {
 }
 
 // Listen binds the UDP and TCP sockets and starts to open a session with every peer.
-func Listen(config Config) (*Transport, error) {
+func Listen(config Config) (*Transport, error) { return listenAfter(config, nil) }
+
+// listenAfter continues previous, which is nil or closed.
+func listenAfter(config Config, previous *Transport) (*Transport, error) {
 	if err := completeConfig(&config); err != nil {
 		return nil, err
 	}
@@ -122,7 +125,10 @@ func Listen(config Config) (*Transport, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("transport: %w", err), listener.Close())
 	}
-	t := &Transport{config: config, startTime: time.Now(), peers: make([]peer, len(config.Peers)), socket: socket, inbox: newInbox()}
+	t := &Transport{config: config, startTime: time.Now(), peers: make([]peer, len(config.Peers)), socket: socket, inbox: newInbox(), counters: &counters{}}
+	if previous != nil {
+		t.inheritState(previous)
+	}
 	if t.receiveTimer, err = newSlotTimer(t.startTime); err != nil {
 		return nil, errors.Join(fmt.Errorf("transport: %w", err), listener.Close(), socket.close())
 	}
@@ -131,7 +137,7 @@ func Listen(config Config) (*Transport, error) {
 	}
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	for index := range t.peers {
-		t.peers[index].index = protocol.ValidatorIndex(index)
+		t.peers[index].index, t.peers[index].isUnused = protocol.ValidatorIndex(index), config.Peers[index] == Peer{}
 	}
 	t.sender, t.handshaker, t.prober, t.streams = newSender(t), newHandshaker(t), newProber(t), newStreams(t, listener)
 	t.checker = newStreamChecker(t)
@@ -159,7 +165,7 @@ func completeConfig(config *Config) error {
 		return fmt.Errorf("transport: PrivateKey does not match the public key of validator %d", config.Self)
 	}
 	for index, remote := range config.Peers {
-		if _, _, err := net.SplitHostPort(remote.Address); err != nil {
+		if _, _, err := net.SplitHostPort(remote.Address); err != nil && remote != (Peer{}) {
 			return fmt.Errorf("transport: validator %d: %w", index, err)
 		}
 	}
@@ -209,9 +215,9 @@ func (t *Transport) Close() error {
 // getUptime is the monotonic clock of the package.
 func (t *Transport) getUptime() time.Duration { return time.Since(t.startTime) }
 
-// findPeer returns nil for Self and for an index that is out of range.
+// findPeer returns nil for Self and for an index that is unused or out of range.
 func (t *Transport) findPeer(index protocol.ValidatorIndex) *peer {
-	if int(index) >= len(t.peers) || index == t.config.Self {
+	if int(index) >= len(t.peers) || index == t.config.Self || t.peers[index].isUnused {
 		return nil
 	}
 	return &t.peers[index]

@@ -50,6 +50,16 @@ const (
 	KindReservationTable
 )
 
+// Messages of replica.Supervisor.
+const (
+	// KindScoped holds a configuration number and another message.
+	KindScoped Kind = 88 + iota
+	KindChangeNotice
+	KindChangeRequest
+	KindChange
+	KindOperations
+)
+
 // Messages of state sync, which package statesync assigns and the replica never sees.
 const (
 	KindFirstStateSync Kind = 96
@@ -85,6 +95,8 @@ const (
 	RecordEarlierReply
 	// RecordStamp holds a value of the fencing register (R19).
 	RecordStamp
+	// RecordScoped holds a configuration number, and the kind and payload of another record.
+	RecordScoped
 )
 
 // Records of one checkpoint, which package checkpoint assigns.

@@ -88,6 +88,12 @@ var kindSpecs = [256]KindSpec{
 	KindReservationTableRequest: {"reservation_table_request", maxControlBytes, CarrierDatagram, 0},
 	KindReservationTable:        {"reservation_table", 4 << 10, CarrierDatagram, 0},
 
+	KindScoped:        {"scoped", 4<<10 + 16, CarrierDatagram, 0},
+	KindChangeNotice:  {"change_notice", 16, CarrierDatagram, 0},
+	KindChangeRequest: {"change_request", 16, CarrierDatagram, 0},
+	KindChange:        {"change", maxBroadcastBytes, CarrierAny, KindChangeRequest},
+	KindOperations:    {"operations", 33 << 10, CarrierDatagram, 0},
+
 	KindFirstStateSync + 0: {"", maxControlBytes, CarrierStream, 0},                          // offer request
 	KindFirstStateSync + 1: {"", 8<<20 + maxControlBytes, CarrierStream, KindFirstStateSync}, // offer
 	KindFirstStateSync + 2: {"", maxControlBytes, CarrierStream, 0},                          // chunk request

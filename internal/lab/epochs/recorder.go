@@ -91,6 +91,9 @@ func (r *Recorder) RecordOutput(now time.Time, output *replica.Output) {
 		closing := r.getClosingEpoch()
 		closing.AppliedCount, closing.ApplyTimesMillis = len(transition.Applied), []int64{now.UnixMilli()}
 		r.addEpoch(transition.Header, 1)
+		if closing, batchers := r.getClosingEpoch(), transition.Header.Schedule.Batchers[0]; len(closing.Batchers) != len(batchers) { // after a boundary
+			closing.Batchers, closing.EntryCounts = batchers, make([]int, len(batchers))
+		}
 	}
 	for _, batch := range output.Batches {
 		r.recordBatch(batch)

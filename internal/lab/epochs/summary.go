@@ -22,7 +22,7 @@ func Merge(merged, others []Epoch) []Epoch {
 		}
 		epoch := &merged[index]
 		if other.countEntries() >= epoch.countEntries() {
-			epoch.EntryCounts, epoch.DuplicateCount = other.EntryCounts, other.DuplicateCount
+			epoch.Batchers, epoch.EntryCounts, epoch.DuplicateCount = other.Batchers, other.EntryCounts, other.DuplicateCount
 		}
 		epoch.AppliedCount, epoch.VetoCount = max(epoch.AppliedCount, other.AppliedCount), epoch.VetoCount+other.VetoCount
 		epoch.ApplyTimesMillis, epoch.Views = append(epoch.ApplyTimesMillis, other.ApplyTimesMillis...), append(epoch.Views, other.Views...)
@@ -101,7 +101,7 @@ func Summarize(merged []Epoch, start time.Time, duration time.Duration, getRole 
 
 func (s *Summary) addCheckpoint(added Checkpoint, getRole func(protocol.ValidatorIndex) string) {
 	for laneIndex, batcher := range added.Batchers {
-		if last := len(s.Checkpoints) - 1; last >= 0 && s.Checkpoints[last].Batchers[laneIndex] != batcher {
+		if last := len(s.Checkpoints) - 1; last >= 0 && laneIndex < len(s.Checkpoints[last].Batchers) && s.Checkpoints[last].Batchers[laneIndex] != batcher {
 			s.ReplacementCount++
 		}
 		if role := getRole(batcher); role != "" {

@@ -13,6 +13,7 @@ import (
 	"voltra.dev/voltra/internal/lab/adversary"
 	"voltra.dev/voltra/internal/lab/epochs"
 	"voltra.dev/voltra/internal/lab/scenario"
+	"voltra.dev/voltra/internal/node"
 	"voltra.dev/voltra/internal/replica"
 )
 
@@ -20,14 +21,16 @@ const maxHandOverBytes = 1 << 20
 
 // wrapMachine returns a Liar, which is honest until the conditions give it a lying mode.
 // Mode silent is applied by the link and wrapHandler, and mode crash by the parent process.
-func (c *controller) wrapMachine(config replica.Config, inner *replica.Replica) replica.Machine {
+func (c *controller) createMachine(config replica.SupervisorConfig) (node.Machine, error) {
+	config.WrapReplica = c.newControlledMachine
+	supervisor, err := replica.NewSupervisor(time.Now().Add(c.clockOffset), config)
 	if c.clockOffset != 0 {
-		return c.newSkewedMachine(config)
+		return &skewedMachine{Machine: supervisor, offset: c.clockOffset}, err
 	}
-	return c.newControlledMachine(config, inner)
+	return supervisor, err
 }
 
-func (c *controller) newControlledMachine(config replica.Config, inner *replica.Replica) *controlledMachine {
+func (c *controller) newControlledMachine(config replica.Config, inner *replica.Replica) replica.Machine {
 	liar := adversary.New(inner, config)
 	c.liar.Store(liar)
 	c.recorder.Store(epochs.NewRecorder(config.Ledger.GetHeader()))

@@ -164,13 +164,13 @@ func runTrafficHost(configPath string) error {
 	defer stop()
 	machine := &trafficMachine{}
 	return node.Run(ctx, node.Options{Config: configuration, Link: machine, WrapHandler: machine.wrapHandler,
-		WrapMachine: func(replicaConfig replica.Config, _ *replica.Replica) replica.Machine {
+		CreateMachine: func(replicaConfig replica.SupervisorConfig) (node.Machine, error) {
 			for peer := range protocol.ValidatorIndex(hostCount) {
 				if peer != replicaConfig.Self {
 					machine.peers = append(machine.peers, peer)
 				}
 			}
-			return machine
+			return machine, nil
 		}})
 }
 
@@ -227,3 +227,5 @@ func BenchmarkHost(b *testing.B) {
 	b.ReportMetric(ages[len(ages)/2].Seconds()*1000, "age-p50-ms")
 	b.ReportMetric(ages[len(ages)*99/100].Seconds()*1000, "age-p99-ms")
 }
+
+func (*trafficMachine) AddOperation([]byte) {}

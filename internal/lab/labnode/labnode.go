@@ -99,7 +99,7 @@ func Run(ctx context.Context, options Options) error {
 		<-stopped
 	}()
 	return node.Run(ctx, node.Options{
-		Config: configuration, Logger: logger, Link: limitInboundRate(c.link, conditions.InboundMegabits[identity.Self]), WrapMachine: c.wrapMachine, WrapHandler: c.wrapHandler,
+		Config: configuration, Logger: logger, Link: limitInboundRate(c.link, conditions.InboundMegabits[identity.Self]), CreateMachine: c.createMachine, WrapHandler: c.wrapHandler,
 		EditTiming: func(timing *replica.Timing) { *timing = c.state.Load().getTiming(identity.Genesis) },
 	})
 }

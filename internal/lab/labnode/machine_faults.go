@@ -1,12 +1,12 @@
 package labnode
 
 import (
-	"fmt"
 	"slices"
 	"syscall"
 	"time"
 
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/node"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/wire"
@@ -53,17 +53,8 @@ func (m *controlledMachine) TakeOutput() *replica.Output {
 
 // skewedMachine adds offset to every time that enters a machine.
 type skewedMachine struct {
-	replica.Machine
+	node.Machine
 	offset time.Duration
-}
-
-// newSkewedMachine builds its own replica, because the node's has already read the true time.
-func (c *controller) newSkewedMachine(config replica.Config) replica.Machine {
-	inner, err := replica.New(time.Now().Add(c.clockOffset), config)
-	if err != nil {
-		panic(fmt.Errorf("the node has just built a replica from this configuration: %w", err))
-	}
-	return &skewedMachine{Machine: c.newControlledMachine(config, inner), offset: c.clockOffset}
 }
 
 // HandleMessage implements replica.Machine.

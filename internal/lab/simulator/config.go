@@ -23,6 +23,11 @@ import (
 type Config struct {
 	scenario.Options
 	Faults []Fault
+	// MembershipSteps run one after another from the start of the load. ValidatorCount includes their newcomers.
+	MembershipSteps MembershipSteps
+	// BoundaryFaults occur at each boundary, with offsets from the checkpoint before it. BoundaryFaultCount adds that many random ones.
+	BoundaryFaults     []Fault
+	BoundaryFaultCount int
 	// UsesEd25519 selects real validator signatures and VRFs in place of a keyed hash.
 	// Payments always have real signatures.
 	UsesEd25519 bool
@@ -77,7 +82,7 @@ type Config struct {
 
 // Adversary controls the faulty validators.
 type Adversary interface {
-	// WrapMachine is called for every start of every validator, between steps. For a faulty validator
+	// WrapMachine is called for every start of every validator, between steps, and within a step at each boundary. For a faulty validator
 	// it can return any Machine, which also controls the replies to terminals. For an honest one it
 	// returns machine, or a wrapper that only records. Machines run concurrently, so they can share
 	// only data that is written in Observe.

@@ -9,6 +9,7 @@ import (
 
 	"voltra.dev/voltra/internal/lab/processor"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/payment"
@@ -18,7 +19,8 @@ import (
 type disk struct {
 	version     *ledgerVersion // at the last stored checkpoint
 	certificate []byte
-	bundles     [][]byte // checkpoint i+1 at index i
+	history     *membership.History // nil before the first start
+	bundles     [][]byte            // checkpoint i+1 at index i
 	records     []protocol.Record
 	// unsyncedCount is the number of trailing records that a power loss can drop.
 	unsyncedCount      int
@@ -32,6 +34,9 @@ type disk struct {
 // copyDurable returns a copy of the disk without its unsynced records.
 func (d *disk) copyDurable() disk {
 	copied := *d
+	if d.history != nil {
+		copied.history = d.history.Clone()
+	}
 	copied.bundles = slices.Clone(d.bundles)
 	copied.records, copied.unsyncedCount = slices.Clone(d.records[:len(d.records)-d.unsyncedCount]), 0
 	return copied

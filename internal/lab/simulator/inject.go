@@ -28,20 +28,23 @@ func (s *simulation) scheduleFaults() {
 		s.faultEnd = max(s.faultEnd, fault.Offset+time.Duration(fault.RepeatCount)*fault.Period+fault.Duration)
 	}
 	for _, fault := range s.config.Faults {
-		if fault.isConstantSkew() {
-			continue
+		if !fault.isConstantSkew() {
+			s.scheduleFault(fault)
 		}
-		for repetition := range fault.RepeatCount + 1 {
-			offset := fault.Offset + time.Duration(repetition)*fault.Period
-			s.scheduleAction(offset, func() error {
-				undo, err := s.injectFault(fault)
-				s.scheduleAction(offset+cmp.Or(fault.Duration, s.faultEnd-offset), func() error {
-					s.shards[0].logEvent("fault ends: %v", fault)
-					return undo()
-				})
-				return err
+	}
+}
+
+func (s *simulation) scheduleFault(fault Fault) {
+	for repetition := range fault.RepeatCount + 1 {
+		offset := fault.Offset + time.Duration(repetition)*fault.Period
+		s.scheduleAction(offset, func() error {
+			undo, err := s.injectFault(fault)
+			s.scheduleAction(offset+cmp.Or(fault.Duration, s.faultEnd-offset), func() error {
+				s.shards[0].logEvent("fault ends: %v", fault)
+				return undo()
 			})
-		}
+			return err
+		})
 	}
 }
 
@@ -52,14 +55,15 @@ func (s *simulation) selectTargets(text string) (isTarget []bool, targets []*val
 			set.isListed[index] = true
 		}
 	}
-	schedule := s.findLatestVersion().state.GetHeader().Schedule
+	latest := s.findLatestVersion().state
+	schedule, members := latest.GetHeader().Schedule, latest.GetGovernance().Current.Validators
 	if set.hasBatchers {
 		for _, index := range schedule.Batchers[1] {
-			set.isListed[index] = true
+			set.isListed[members[index].PeerID] = true
 		}
 	}
 	if set.hasLeader && len(schedule.Leaders) > 0 {
-		set.isListed[schedule.Leaders[0]] = true
+		set.isListed[members[schedule.Leaders[0]].PeerID] = true
 	}
 	for index, isListed := range set.isListed {
 		if isListed {

@@ -2,6 +2,8 @@ package simulator
 
 import (
 	"bytes"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"voltra.dev/voltra/internal/lab/adversary"
@@ -23,7 +25,7 @@ type liars struct {
 	simulation *simulation
 	plot       *adversary.Plot
 	// accomplice takes the double spends from their payers.
-	accomplice  *adversary.Liar
+	accomplice  atomic.Pointer[adversary.Liar]
 	pairer      adversary.Pairer
 	losingSides map[payment.Coin]payment.ID
 }
@@ -50,21 +52,31 @@ func (l *liars) WrapMachine(machine replica.Machine, config replica.Config, isFa
 		return machine
 	}
 	liar := adversary.New(inner, config)
-	liar.SetPlot(l.plot, config.Timing)
-	if config.Self == l.plot.FaultyValidators[0] {
-		l.accomplice = liar
+	// A configuration can include more faulty validators than it tolerates. The excess ones do not lie there.
+	members, plot := config.Ledger.GetGovernance().Current, *l.plot
+	if len(l.simulation.config.MembershipSteps) > 0 {
+		plot.FaultyValidators = nil
+		for index, validator := range members.Validators {
+			if l.simulation.isFaulty[validator.PeerID] && len(plot.FaultyValidators) < members.Parameters.FaultyCount {
+				plot.FaultyValidators = append(plot.FaultyValidators, protocol.ValidatorIndex(index))
+			}
+		}
+	}
+	liar.SetPlot(&plot, config.Timing)
+	if slices.Index(plot.FaultyValidators, config.Self) == 0 {
+		l.accomplice.Store(liar)
 	}
 	return liar
 }
 
 // handOver gives a rival to the liars, and returns how long its payer waits before it goes to the shop.
 func (l *liars) handOver(item workload.Item) time.Duration {
-	if l == nil || l.accomplice == nil || item.Class != workload.ClassRival || !adversary.SplitsRivals(l.plot.Mode) {
+	if l == nil || l.accomplice.Load() == nil || item.Class != workload.ClassRival || !adversary.SplitsRivals(l.plot.Mode) {
 		return 0
 	}
 	signed, _ := l.simulation.signer.Sign(item)
 	if pair, isComplete := l.pairer.Add(item.Group, signed); isComplete {
-		l.accomplice.AddRivals(pair)
+		l.accomplice.Load().AddRivals(pair)
 	}
 	return adversary.ShopDelay
 }

@@ -93,7 +93,7 @@ func (s *simulation) startValidators(ctx context.Context) (obstacle string, err 
 // findUnreadyValidator describes the first honest validator that is not ready and voting at checkpoint or later.
 func (s *simulation) findUnreadyValidator(checkpoint uint64) string {
 	for _, next := range s.validators {
-		if s.plan.IsFaulty(next.index) {
+		if s.plan.IsFaulty(next.index) || s.changes.members.FindIndex(next.index) < 0 {
 			continue
 		}
 		if next.process == nil {
@@ -113,6 +113,9 @@ func (s *simulation) runLoad(ctx context.Context) error {
 	s.signer = workload.NewSigner(s.genesis.NetworkID, s.history.Start, genesis.DeriveTestWalletSeed)
 	s.scheduleMeasurements()
 	s.scheduleFaults()
+	if len(s.config.MembershipSteps) > 0 {
+		s.scheduleAction(s.GetOffset(), s.driveMembership)
+	}
 	if s.plan.Faulty == scenario.FaultyCrash {
 		s.scheduleAction(s.plan.CrashOffset, func() (err error) {
 			for _, index := range s.plan.FaultyValidators {

@@ -51,7 +51,11 @@ func (v *validator) sendReply(reply gateway.Reply) {
 	if reply.Stages != nil && request.sale.isAttested && !v.isByzantine && request.sale.record.Offset >= 0 {
 		v.shard.stages = append(v.shard.stages, *reply.Stages)
 	}
-	v.sendToTerminal(request.sale, len(reply.Attestations), func() { request.handleReply(reply) })
+	members := v.process.ledger.GetGovernance().Current
+	v.sendToTerminal(request.sale, len(reply.Attestations), func() {
+		request.handleReply(reply)
+		request.sale.followConfiguration(members)
+	})
 }
 
 func (v *validator) failRequest(request *terminalRequest, kind failover.AnswerKind) {

@@ -8,9 +8,9 @@ import (
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lab/history"
-	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/lab/workload"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
 )
@@ -24,6 +24,8 @@ type terminal struct {
 	random   *rand.Rand
 	gateways []protocol.ValidatorIndex
 	policy   *failover.Terminal
+	members  *membership.Configuration
+	verifier *failover.Verifier
 	till     *till // nil until a payment is awaited
 }
 
@@ -61,10 +63,7 @@ type terminalResult struct {
 func (s *shard) startSale(item workload.Item) {
 	owner := s.terminals[item.Terminal]
 	if owner == nil {
-		owner = &terminal{shard: s, random: s.newRandom(streamTerminals + uint64(item.Terminal)),
-			gateways: scenario.ChooseGateways(s.plan.Seed, int(item.Terminal), len(s.validators), len(s.plan.Links.Sites))}
-		owner.policy = failover.NewTerminal(failover.Config{GatewayCount: len(owner.gateways), ValidatorCount: len(s.validators), Random: owner.random})
-		s.terminals[item.Terminal] = owner
+		owner = s.newTerminal(int(item.Terminal), s.changes.members, s.newRandom(streamTerminals+uint64(item.Terminal)))
 	}
 	signed, _ := s.signer.Sign(item)
 	spend := lane.NewPayment(s.genesis.NetworkID, &signed)
@@ -199,7 +198,7 @@ func (r *terminalRequest) isProven(reply *gateway.Reply) bool {
 	if !r.sale.isAttested || owner.shard.config.TrustsGateways {
 		return !owner.shard.validators[owner.gateways[r.Gateway]].isByzantine
 	}
-	return failover.VerifyAttestations(&owner.shard.verifier, r.sale.attempt.GetOrder(), reply.Outcome, reply.Attestations) == nil
+	return failover.VerifyAttestations(owner.verifier, r.sale.attempt.GetOrder(), reply.Outcome, reply.Attestations) == nil
 }
 
 func (r *terminalRequest) handleAnswer(answer failover.Answer) {

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -9,8 +10,10 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/failover"
+	"voltra.dev/voltra/internal/governance/governancetest"
 	"voltra.dev/voltra/internal/lab/epochs"
 	"voltra.dev/voltra/internal/lab/processor"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/transport"
@@ -53,8 +56,8 @@ type validator struct {
 // process is the state that a crash erases.
 type process struct {
 	machine replica.Machine
-	// unwrapped is the replica inside machine.
-	unwrapped replica.Machine
+	// unwrapped is machine without its meter.
+	unwrapped *replica.Supervisor
 	ledger    *sharedLedger
 	meter     *processor.Meter // nil without processor costs
 	recorder  *epochs.Recorder // nil unless the validator records epochs
@@ -102,8 +105,10 @@ func (v *validator) startProcess() error {
 		ledger:   &sharedLedger{State: version.state, committed: version, cache: s.cache, comparesInputs: len(s.validators) <= maxComparedInputValidators},
 		requests: map[uint64]*terminalRequest{}, streamEnds: map[protocol.ValidatorIndex]time.Duration{},
 	}
+	v.disk.history = cmp.Or(v.disk.history, s.membership.Clone())
 	config := replica.Config{
-		Genesis: s.genesis, Membership: s.membership, Self: v.index, Keyring: s.GetKeyring(v.index), Cache: s.cache, Ledger: started.ledger, Store: memoryStore{v},
+		Genesis: s.genesis, Membership: v.disk.history, SaveChange: func(*membership.Change) error { return nil },
+		Self: v.index, Cache: s.cache, Ledger: started.ledger, Store: memoryStore{v},
 		Timing: s.timing, Preference: s.config.Preference, MaxMessageBytes: transport.GetMaxMessageBytes(s.plan.MaxDatagramBytes),
 		Certificate: v.disk.certificate, IsStale: v.disk.isStale, IsVouched: v.disk.isVouched, HasLostVotes: v.disk.hasLostVotes, RecoveredNumber: v.disk.recoveredNumber,
 		Records: slices.Clone(v.disk.records), Reservations: v.disk.reservations, HasStoppedCleanly: v.disk.hasStoppedCleanly,
@@ -113,21 +118,18 @@ func (v *validator) startProcess() error {
 	}
 	if s.costs != nil {
 		started.meter = processor.NewMeter(s.costs, &v.usage, s.membership.GetConfiguration(0).CountRepresentedGateways(), v.getRegression(), version.state.GetHeader().Number)
-		config.Keyring, config.Cache = started.meter.WrapKeyring(config.Keyring), started.meter.WrapCache(s.cache)
+		config.Cache = started.meter.WrapCache(s.cache)
 		started.ledger.meter, started.ledger.cache = started.meter, config.Cache
 	}
 	if !s.isFaulty[v.index] && v.index < maxRecorderCount {
 		started.recorder = epochs.NewRecorder(version.state.GetHeader())
 		v.recorders = append(v.recorders, started.recorder)
 	}
-	machine, err := replica.New(v.getClock(), config)
+	machine, err := replica.NewSupervisor(v.getClock(), v.buildSupervisorConfig(config, started.meter))
 	if err != nil {
 		return fmt.Errorf("validator %d does not start: %w", v.index, err)
 	}
 	started.machine, started.unwrapped = machine, machine
-	if s.config.Adversary != nil {
-		started.machine = s.config.Adversary.WrapMachine(machine, config, s.plan.IsFaulty(v.index))
-	}
 	if started.meter != nil {
 		started.machine = started.meter.WrapMachine(started.machine)
 	}
@@ -135,6 +137,25 @@ func (v *validator) startProcess() error {
 	v.shard.logEvent("validator %d starts at checkpoint %d with %d records, stale %t", v.index, len(v.disk.bundles), len(v.disk.records), v.disk.isStale)
 	v.scheduleTick(0)
 	return nil
+}
+
+func (v *validator) buildSupervisorConfig(config replica.Config, meter *processor.Meter) replica.SupervisorConfig {
+	s := v.shard.simulation
+	built := replica.SupervisorConfig{
+		Config: config, GetTiming: s.buildTiming, SignOperation: governancetest.NewSigner(s.seeds[v.index]),
+		GetKeyring: func(members *membership.Configuration) protocol.Keyring {
+			if meter != nil {
+				return meter.WrapKeyring(s.newKeyring(members, v.index))
+			}
+			return s.newKeyring(members, v.index)
+		},
+	}
+	if s.config.Adversary != nil {
+		built.WrapReplica = func(config replica.Config, created *replica.Replica) replica.Machine {
+			return s.config.Adversary.WrapMachine(created, config, s.plan.IsFaulty(v.index))
+		}
+	}
+	return built
 }
 
 // getRegression returns nil for a faulty validator, whose lies are no cost of the product.

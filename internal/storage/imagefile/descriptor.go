@@ -1,9 +1,12 @@
 package imagefile
 
 import (
+	"fmt"
+
 	"voltra.dev/voltra/internal/agreement"
-	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -30,10 +33,24 @@ func DecodeDescriptor(encoded []byte) (*Descriptor, error) {
 	return descriptor, reader.Finish()
 }
 
-// VerifyCertificates checks that a quorum of the network certified header, which is the header of the manifest (R12).
-func (d *Descriptor) VerifyCertificates(network *genesis.Genesis, keyring protocol.Keyring, header *ledger.Header) error {
-	if err := agreement.VerifyRoot(network.NetworkID, network.Parameters.Quorum, keyring, d.NextCertificate, header.Number+1, header.ComputeRoot()); err != nil {
+// VerifyCertificates checks both certificates of header, which is the header of the manifest (R12).
+func (d *Descriptor) VerifyCertificates(history *membership.History, header *ledger.Header) error {
+	if err := VerifyHeader(history, header, d.NextCertificate); err != nil {
 		return err
 	}
-	return agreement.VerifyRoot(network.NetworkID, network.Parameters.Quorum, keyring, d.Certificate, header.Number, header.PreviousRoot)
+	return VerifyRoot(history, d.Certificate, header.Number, header.PreviousRoot)
+}
+
+// VerifyHeader checks that certificate certifies header. It fails if history lacks the header's configuration (R20).
+func VerifyHeader(history *membership.History, header *ledger.Header, certificate []byte) error {
+	if members := history.GetConfiguration(header.Number + 1); header.ConfigurationRoot != members.Hash {
+		return fmt.Errorf("header %d has the configuration %x, but the known changes end with configuration %d", header.Number, header.ConfigurationRoot, members.Number)
+	}
+	return VerifyRoot(history, certificate, header.Number+1, header.ComputeRoot())
+}
+
+// VerifyRoot is agreement.VerifyRoot with the configuration of epoch.
+func VerifyRoot(history *membership.History, certificate []byte, epoch uint64, root protocol.Hash) error {
+	members := history.GetConfiguration(epoch)
+	return agreement.VerifyRoot(members.NetworkID, members.Parameters.Quorum, keyring.New([32]byte{}, members.GetPublicKeys()), certificate, epoch, root)
 }

@@ -7,17 +7,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"voltra.dev/voltra/internal/genesis"
-	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/storage/disk"
 )
 
 // ErrNotCertified reports an image whose certificates are invalid or certify another root.
 var ErrNotCertified = errors.New("the snapshot is not certified")
 
-// Verify checks the image at path against the genesis alone: the certificates, every account against the
+// Verify checks the image at path against the genesis and its verified changes: the certificates, every account against the
 // certified root, and the total supply. A failed check is ErrNotCertified or disk.ErrDamaged.
-func Verify(fileSystem vfs.FS, path string, network *genesis.Genesis, accounts *ledger.GenesisAccounts) (header *ledger.Header, err error) {
+func Verify(fileSystem vfs.FS, path string, network *genesis.Genesis, history *membership.History, accounts *ledger.GenesisAccounts) (header *ledger.Header, err error) {
 	file, err := Open(fileSystem, path, network.NetworkID)
 	if err != nil {
 		return nil, err
@@ -32,7 +32,7 @@ func Verify(fileSystem vfs.FS, path string, network *genesis.Genesis, accounts *
 		return nil, fmt.Errorf("%w: %w", err, disk.ErrDamaged)
 	}
 	// The certificates come first, because the account count of the header sizes an allocation.
-	if err := descriptor.VerifyCertificates(network, keyring.New([32]byte{}, network.GetPublicKeys()), manifest.GetHeader()); err != nil {
+	if err := descriptor.VerifyCertificates(history, manifest.GetHeader()); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotCertified, err)
 	}
 	state, _, err := file.RestoreState(network, accounts, NewKeyFile(fileSystem, fileSystem.PathDir(path)))

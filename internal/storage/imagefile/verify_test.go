@@ -10,6 +10,7 @@ import (
 
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/storage/disk"
 	"voltra.dev/voltra/internal/storage/imagefile"
 	"voltra.dev/voltra/internal/storage/storagetest"
@@ -49,7 +50,7 @@ func TestVerifyRejectsForgeries(t *testing.T) {
 			require.NoError(t, file.AppendChunk(index, chunk))
 		}
 		require.NoError(t, errors.Join(file.AppendDescriptor(&edited.descriptor), file.Sync(), file.Close()))
-		_, err = imagefile.Verify(files, "/image", chain.Genesis, chain.Accounts)
+		_, err = imagefile.Verify(files, "/image", chain.Genesis, membership.NewHistory(chain.Genesis), chain.Accounts)
 		return err
 	}
 	require.NoError(t, verifyEdited(func(*content) {}))

@@ -1,0 +1,277 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"voltra.dev/voltra/internal/agreement"
+	"voltra.dev/voltra/internal/egress"
+	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/governance"
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
+)
+
+// SupervisorConfig holds the dependencies of a Supervisor.
+type SupervisorConfig struct {
+	// Config has this validator's peer ID as Self, and no Keyring.
+	Config
+	// GetKeyring returns the keyring with the public keys of members. It is safe for concurrent use.
+	GetKeyring func(members *membership.Configuration) protocol.Keyring
+	// GetTiming replaces Config.Timing.
+	GetTiming func(members *membership.Configuration) Timing
+	// SignOperation signs with the voting key.
+	SignOperation governance.Signer
+	// WrapReplica, if not nil, is called for each new Replica, and its result runs instead of that.
+	WrapReplica func(Config, *Replica) Machine
+}
+
+// Supervisor is the Machine of a validator across configurations (R20). Its messages name peer IDs instead of validator indexes.
+//
+// It runs a Replica while the validator is a member of the ledger's configuration. It runs an observer while the validator
+// is no member of that, or a later configuration has begun. It is not safe for concurrent use.
+type Supervisor struct {
+	// config describes the disk for the next Replica.
+	config        SupervisorConfig
+	output, taken Output
+	random        *rand.Rand
+	now           time.Time
+	// scope is that of the latest configuration in config.Membership.
+	scope *scope
+	// At least one of member and observer is not nil.
+	member   *member
+	observer *observer
+	// ended is the previous member until the next checkpoint. Its last jobs can still broadcast the certificate of the boundary.
+	ended      *member
+	changes    changeSync
+	handover   handover
+	operations operationPool
+}
+
+// member is a Replica with the Machine that wraps it.
+type member struct {
+	Machine
+	replica *Replica
+	scope   *scope
+}
+
+// NewSupervisor returns a Supervisor that resumes from the disk that config describes.
+func NewSupervisor(now time.Time, config SupervisorConfig) (*Supervisor, error) {
+	if config.Egress == nil {
+		config.Egress = egress.NewScheduler()
+	}
+	s := &Supervisor{config: config, now: now, random: rand.New(rand.NewChaCha8(sha256.Sum256(config.Seed[:])))}
+	s.config.SelectOperations, s.config.OnOperations = s.operations.selectForProposal, s.operations.removeOperations
+	s.handover.submissions = map[uint64]gateway.Submission{}
+	s.changes = changeSync{isClaimant: map[membership.PeerID]bool{}, isAwaited: map[membership.PeerID]bool{}, earlyMessages: map[membership.PeerID][][]byte{}}
+	return s, s.selectRoles()
+}
+
+// GetReplica returns nil while the validator only observes.
+func (s *Supervisor) GetReplica() *Replica {
+	if s.member == nil {
+		return nil
+	}
+	return s.member.replica
+}
+
+func (s *Supervisor) isApplying() bool {
+	return s.member != nil && s.member.replica.isApplying || s.observer != nil && s.observer.isApplying
+}
+
+// selectRoles starts and ends the Replica and the observer, so that they match the ledger and the history.
+func (s *Supervisor) selectRoles() error {
+	if s.isApplying() {
+		return nil
+	}
+	changes, number := s.config.Membership.ListChanges(), s.config.Ledger.GetGovernance().Current.Number
+	latest, isStart := changes[len(changes)-1].Configuration, s.scope == nil
+	if isStart || s.scope.members != latest {
+		s.scope, s.observer = newScope(latest), nil
+	}
+	isContinuing := false
+	if s.member != nil && s.member.replica.hasPassedBoundary() {
+		isContinuing = s.endMember()
+	}
+	// After a start, the log can hold final payments and checkpoint votes of an earlier configuration.
+	if s.member == nil && (number == latest.Number || isStart && number < latest.Number) && changes[number].Configuration.FindIndex(s.config.Self) >= 0 {
+		if err := s.startMember(newScope(changes[number].Configuration), isContinuing); err != nil {
+			return err
+		}
+		if !isStart {
+			s.output.NextTick = s.member.Tick(s.now)
+			s.replayEarlyMessages()
+		}
+	}
+	if s.observer != nil || s.member != nil && (number == latest.Number || s.member.replica.conflict != nil) {
+		return nil
+	}
+	if s.member != nil {
+		certificate, err := agreement.DecodeCertificate(changes[number+1].Certificate)
+		if err != nil {
+			return err
+		}
+		s.member.replica.handleBoundaryCertificate(s.now, certificate)
+	}
+	return s.startObserver(changes[latest.Number])
+}
+
+func (s *Supervisor) startMember(scope *scope, isContinuing bool) error {
+	config, host := scope.importConfig(s.config.Config), &s.config
+	config.Keyring, config.Timing, config.IsContinuing = host.GetKeyring(scope.members), host.GetTiming(scope.members), isContinuing
+	created, err := New(s.now, config)
+	if err != nil {
+		return err
+	}
+	s.member, s.observer = &member{Machine: created, replica: created, scope: scope}, nil
+	if host.WrapReplica != nil {
+		s.member.Machine = host.WrapReplica(config, created)
+	}
+	host.Records, host.Reservations, host.IsVouched = nil, nil, false
+	host.Seed = protocol.ComputeDigest("voltra/next-seed/1", scope.members.NetworkID, host.Seed[:])
+	return nil
+}
+
+// endMember drops a Replica whose last output has been taken, and reports whether the next one can skip the stale test.
+func (s *Supervisor) endMember() (isContinuing bool) {
+	ended, config := s.member.replica, &s.config
+	s.ended, s.member, s.handover.readyUntil = s.member, nil, ended.ending.readyUntil
+	config.Certificate = ended.config.Certificate
+	config.IsStale, config.HasLostVotes = ended.recovery.GetPhase().IsStale(), ended.recovery.GetPermissions().NeedsApprovals
+	if !config.IsStale {
+		config.MissingVoteEpoch, config.FirstStampNumber = 0, 0
+	}
+	return ended.ending.hadAllLiveVotes
+}
+
+// HandleMessage implements Machine.
+func (s *Supervisor) HandleMessage(now time.Time, from membership.PeerID, message []byte) {
+	if len(message) == 0 || from >= membership.PeerIDCount {
+		return
+	}
+	s.now = now
+	if number, content, isScoped := unwrapMessage(message); isScoped {
+		if number != s.scope.members.Number {
+			s.handleOtherScope(from, number, message)
+			return
+		}
+		message = content
+	}
+	switch kind := wire.Kind(message[0]); {
+	case kind == wire.KindChangeNotice || kind == wire.KindChangeRequest || kind == wire.KindChange:
+		s.handleChangeMessage(from, message)
+	case kind == wire.KindOperations:
+		s.handleOperations(from, message)
+	case s.observer == nil || s.member != nil && (kind.IsCheckpoint() || kind == wire.KindShard):
+		s.member.HandleMessage(now, s.member.scope.getIndex(from), message)
+	default:
+		s.observer.handleMessage(now, s.scope.getIndex(from), message)
+	}
+}
+
+// Tick implements Machine.
+func (s *Supervisor) Tick(now time.Time) time.Time {
+	s.now = now
+	next := now.Add(minDefaultTick)
+	if s.member != nil {
+		next = s.member.Tick(now)
+	}
+	if s.observer != nil {
+		s.tickObserver()
+	}
+	s.tickChanges()
+	s.releaseSubmissions()
+	return next
+}
+
+// TakeOutput implements Machine.
+func (s *Supervisor) TakeOutput() *Output {
+	s.collectOutput()
+	previousMember, previousObserver := s.member, s.observer
+	if err := s.selectRoles(); err != nil {
+		s.output.Fatal = fmt.Errorf("start configuration %d: %w", s.scope.members.Number, err)
+	} else if s.member != previousMember || s.observer != previousObserver {
+		s.collectOutput()
+	}
+	if len(s.output.Applied) > 0 {
+		s.relayOperations()
+	}
+	s.holdRejections()
+	s.output.moveTo(&s.taken)
+	return &s.taken
+}
+
+func (s *Supervisor) collectOutput() {
+	if s.ended != nil {
+		actions := protocol.Actions{Messages: s.ended.replica.TakeOutput().Messages}
+		s.ended.scope.exportActions(&actions)
+		if s.output.appendOutput(&Output{Actions: actions}); s.ended.replica.header != s.config.Ledger.GetHeader() {
+			s.ended = nil
+		}
+	}
+	if s.member != nil {
+		if s.member.replica.now.After(s.now) { // A completion has run.
+			s.now = s.member.replica.now
+		}
+		output := s.member.TakeOutput()
+		s.member.scope.exportActions(&output.Actions)
+		s.output.appendOutput(output)
+	}
+	if s.observer != nil {
+		s.scope.exportActions(&s.observer.actions)
+		s.output.appendOutput(&Output{Actions: s.observer.actions})
+		s.observer.actions = protocol.Actions{}
+	}
+}
+
+// HandleSuspend implements Machine.
+func (s *Supervisor) HandleSuspend() {
+	if s.handover.readyUntil = (time.Time{}); s.member != nil {
+		s.member.HandleSuspend()
+	}
+}
+
+func (s *Supervisor) isMemberReady() bool { return s.member != nil && s.member.replica.isReady() }
+
+// GetAccount implements Machine.
+func (s *Supervisor) GetAccount(address payment.Address) (ledger.Account, bool) {
+	if s.member == nil {
+		return ledger.Account{}, false
+	}
+	return s.member.GetAccount(address)
+}
+
+// IsAccountCurrent implements Machine.
+func (s *Supervisor) IsAccountCurrent(requestedAt time.Time, address payment.Address) bool {
+	return s.isMemberReady() && s.member.IsAccountCurrent(requestedAt, address)
+}
+
+// IsCheckpointCurrent implements Machine.
+func (s *Supervisor) IsCheckpointCurrent(requestedAt time.Time) bool {
+	return s.isMemberReady() && s.member.IsCheckpointCurrent(requestedAt)
+}
+
+// GetStatus implements Machine.
+func (s *Supervisor) GetStatus() Status {
+	if s.member == nil {
+		return s.describeObserver()
+	}
+	status := s.member.GetStatus()
+	readyUntil := s.handover.readyUntil
+	if ending := s.member.replica.ending; ending != nil {
+		readyUntil = ending.readyUntil
+	}
+	switch {
+	case status.IsReady || status.Conflict != nil:
+	case s.expectsReadiness(): // Requests wait for the new Replica.
+		status.State, status.Detail, status.IsReady, status.IsIsolated, status.ContactDuration = StateVoting, "", true, false, readyUntil.Sub(s.now)
+	case s.observer != nil:
+		return s.describeObserver()
+	}
+	return status
+}
