@@ -79,7 +79,7 @@ func openArchive(t testing.TB, chain *storagetest.Chain, files vfs.FS, directory
 
 func openArchiveWithSizes(t testing.TB, chain *storagetest.Chain, files vfs.FS, directory string, sizes fileSizes) *testArchive {
 	t.Helper()
-	opened := New(Options{Directory: directory, Genesis: chain.Genesis, Accounts: chain.Accounts, FS: files})
+	opened := New(Options{Directory: directory, Genesis: chain.Genesis, Membership: chain.Membership, Accounts: chain.Accounts, FS: files})
 	opened.sizes = sizes
 	require.NoError(t, opened.Open())
 	result := &testArchive{Archive: opened, chain: chain, close: sync.OnceFunc(func() { require.NoError(t, opened.Close()) })}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/agreement"
+	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/storage/disk"
@@ -82,4 +83,19 @@ func TestVerifyRejectsForgeries(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestHeaderNeedsItsOwnConfiguration(t *testing.T) {
+	chain := storagetest.NewChain(t, storagetest.Options{ValidatorCount: 6, WalletCount: 40, PaymentCount: 1}, 0)
+	chain.RemoveValidator(t)
+	header, earlier := chain.State.GetHeader(), membership.NewHistory(chain.Genesis)
+	chain.AppendCheckpoint(t)
+	require.NoError(t, imagefile.VerifyHeader(chain.Membership, header, chain.Checkpoints[header.Number+1].Certificate))
+
+	encoded, err := storagetest.EncodeBundle(chain.Genesis, earlier.GetLatest(), chain.Keyrings, header, nil)
+	require.NoError(t, err)
+	forged, err := checkpoint.DecodeBundle(earlier.GetLatest(), nil, encoded)
+	require.NoError(t, err)
+	require.Error(t, imagefile.VerifyHeader(chain.Membership, header, forged.Certificate.Encode()))
+	require.Error(t, imagefile.VerifyHeader(earlier, header, forged.Certificate.Encode()))
 }

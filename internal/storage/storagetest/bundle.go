@@ -17,9 +17,9 @@ import (
 const EpochMillis = 2000
 
 // EncodeBundle returns the bundle of the checkpoint after previous, in which a quorum has locked one lane with payments.
-func EncodeBundle(g *genesis.Genesis, members *membership.Configuration, keyrings []*keyring.Keyring, previous *ledger.Header, payments []lane.Payment) ([]byte, error) {
+func EncodeBundle(g *genesis.Genesis, members *membership.Configuration, keyrings []*keyring.Keyring, previous *ledger.Header, payments []lane.Payment, operations ...[]byte) ([]byte, error) {
 	network := g.NetworkID
-	draft := checkpoint.Draft{Epoch: previous.Number + 1, PreviousRoot: previous.ComputeRoot()}
+	draft := checkpoint.Draft{Epoch: previous.Number + 1, PreviousRoot: previous.ComputeRoot(), Operations: operations}
 	var bundle checkpoint.Bundle
 	var locked checkpoint.LaneReport
 	for packed := range slices.Chunk(payments, g.MaxBatchPayments) {
@@ -29,10 +29,13 @@ func EncodeBundle(g *genesis.Genesis, members *membership.Configuration, keyring
 		bundle.Batches = append(bundle.Batches, batch.Sealed)
 	}
 	report := checkpoint.Report{ClockMillis: previous.TimeMillis + EpochMillis, Lanes: []checkpoint.LaneReport{locked}}
-	if draft.UpgradesHeader = previous.IsVersion2(); draft.UpgradesHeader {
+	if draft.UpgradesHeader = previous.IsVersion2() || len(operations) > 0; draft.UpgradesHeader {
 		report.SteadyClockMillis = report.ClockMillis
 	}
-	quorum := keyrings[:g.Parameters.Quorum]
+	var quorum []*keyring.Keyring
+	for _, validator := range members.Validators[:members.Parameters.Quorum] {
+		quorum = append(quorum, keyrings[validator.PeerID])
+	}
 	for signer, signerKeyring := range quorum {
 		draft.Reports = append(draft.Reports, checkpoint.SignReport(members, signerKeyring, protocol.ValidatorIndex(signer), draft.Epoch, report))
 	}

@@ -13,6 +13,7 @@ import (
 
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/governance"
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
@@ -47,15 +48,15 @@ type Checkpoint struct {
 // Chain is a seeded sequence of checkpoints with valid certificates. Its payments have no valid signatures.
 // A quarter of them credit account 0, some create accounts, and some credit their payer.
 type Chain struct {
-	Genesis  *genesis.Genesis
-	Accounts *ledger.GenesisAccounts
-	Keyrings []*keyring.Keyring
+	Genesis    *genesis.Genesis
+	Accounts   *ledger.GenesisAccounts
+	Keyrings   []*keyring.Keyring
+	Membership *membership.History
 	// State is at the last checkpoint.
 	State *ledger.State
 	// Checkpoints is indexed by number. Element 0 has only a header.
 	Checkpoints []Checkpoint
 
-	members          *membership.Configuration
 	paymentCount     int
 	createdCount     int
 	firstRangedEpoch uint64
@@ -76,7 +77,7 @@ func NewChain(t testing.TB, options Options, checkpointCount int) *Chain {
 		Validators: validators, TimeMillis: 1_700_000_000_000, ImageInterval: options.ImageInterval, PeakRate: 10 * options.PaymentCount,
 	}, options.WalletCount)
 	require.NoError(t, err)
-	c.members = membership.NewGenesisConfiguration(c.Genesis)
+	c.Membership = membership.NewHistory(c.Genesis)
 	for index := range validators {
 		c.Keyrings = append(c.Keyrings, keyring.New([32]byte{byte(index)}, c.Genesis.GetPublicKeys()))
 	}
@@ -149,22 +150,37 @@ func (c *Chain) drawPayments() []lane.Payment {
 func (c *Chain) Reseed(seed uint64) { c.random = rand.New(rand.NewPCG(seed, 0)) }
 
 // AppendCheckpoint extends the chain by one checkpoint, 2 s after the last one.
-func (c *Chain) AppendCheckpoint(t testing.TB) {
+func (c *Chain) AppendCheckpoint(t testing.TB, operations ...[]byte) {
 	t.Helper()
-	encoded, err := EncodeBundle(c.Genesis, c.members, c.Keyrings, c.State.GetHeader(), c.drawPayments())
+	previous, governed := c.State.GetHeader(), c.State.GetGovernance()
+	encoded, err := EncodeBundle(c.Genesis, governed.Current, c.Keyrings, previous, c.drawPayments(), operations...)
 	require.NoError(t, err)
 	bundle, transition := c.executeBundle(t, c.State, encoded)
-	c.State.Commit(transition)
+	if c.State.Commit(transition); transition.Header.Number == previous.BoundaryNumber {
+		change := &membership.Change{Configuration: governed.Pending, Header: previous.Encode(), Certificate: bundle.Certificate.Encode()}
+		require.NoError(t, c.Membership.AppendChange(change, func(*membership.Change) error { return nil }))
+	}
 	c.Checkpoints = append(c.Checkpoints, Checkpoint{
 		Bundle: encoded, Certificate: bundle.Certificate.Encode(), Header: transition.Header, Applied: transition.Applied,
 	})
 }
 
+// RemoveValidator extends the chain by the request of validator 0 to leave, and by the checkpoints up to the second one after that boundary.
+func (c *Chain) RemoveValidator(t testing.TB) {
+	t.Helper()
+	operation := governance.Operation{Kind: governance.KindLeave, LastEpoch: governance.LifetimeEpochs}
+	c.AppendCheckpoint(t, operation.SignAndEncode(c.Genesis.NetworkID, c.Keyrings[0].Sign))
+	for range governance.MinNoticeEpochs + 2 {
+		c.AppendCheckpoint(t)
+	}
+	require.Negative(t, c.Membership.GetLatest().FindIndex(0))
+}
+
 func (c *Chain) executeBundle(t testing.TB, state *ledger.State, encoded []byte) (*checkpoint.Bundle, *ledger.Transition) {
 	t.Helper()
-	bundle, err := checkpoint.DecodeBundle(c.members, nil, encoded)
+	bundle, err := checkpoint.DecodeBundle(state.GetGovernance().Current, nil, encoded)
 	require.NoError(t, err)
-	transition, err := checkpoint.Execute(c.members, state, bundle, nil, nil)
+	transition, err := checkpoint.Execute(state.GetGovernance().Current, state, bundle, nil, nil)
 	require.NoError(t, err)
 	return bundle, transition
 }
