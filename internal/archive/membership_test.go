@@ -3,6 +3,7 @@ package archive
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/ledger"

@@ -67,7 +67,7 @@ func (c *chain) checkSchedule() {
 	require.GreaterOrEqual(c.t, keptCount, c.Pending.Parameters.Quorum)
 	expectedNotice := uint64(8)
 	if len(c.Pending.Validators) > 128 {
-		expectedNotice = 16
+		expectedNotice = 24
 	}
 	require.Equal(c.t, c.number+expectedNotice+1, c.Pending.FirstEpoch)
 }

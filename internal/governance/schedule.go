@@ -14,7 +14,7 @@ const (
 	// MinNoticeEpochs is the distance from the checkpoint that schedules a configuration to its boundary.
 	MinNoticeEpochs = 8
 	// sampledNoticeEpochs replaces it for a configuration with partial samples. It exceeds the time for which a sample is known before its last use.
-	sampledNoticeEpochs = 16
+	sampledNoticeEpochs = 24
 	// MinValidatorCount is the least size that tolerates a faulty validator. A removal that would go below it waits for a newcomer.
 	MinValidatorCount = 5
 
