@@ -202,3 +202,9 @@ The final run was of 8b93da2. [The manual](../docs/reference/benchmarks.md#2000-
 - **Worldwide,** the p99 of a second was 1.9 to 2.8 s, but 3.7 to 5.0 s in three seconds during slow checkpoints. Gateways declined 144 submissions in that run.
 - **A crash stalls some machines 2.0 s later.** In the trial, the echo's 87th percentile was 392 ms in that second, and the final run has the same peak. Linux reports freed memory to the hypervisor after 2 s, and the killed validators share
   machines with live ones. That is a guess. Power loss, which takes whole machines, had no such peak.
+
+## Confirmation of the stability changes
+
+**Question.** With checkouts at 15,000 payments/s, do 2,000 real validators keep every 10 s window under 2 s: with `mixed` from the first payment on, with a flooder, with 30% cut off, and with a fifth crashing?
+One machine cannot answer it. It carries 130 validators at 1,000 payments/s, and the simulator understated the [last congestion](processor-model.md#results), because it models neither wake-up delays nor the machines' tunnel.
+Fewer machines cannot either: a validator's share of the attestations and shards depends on the size, as the first rehearsal showed. The script is first rehearsed on three machines.
