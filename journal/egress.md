@@ -48,14 +48,14 @@ All runs are continental. The simulator's rows and the first flood run precede t
 
 ## The return after a cut
 
-Validators that return together ask each provider for several bundles at once. At an initial rate of four times the base rate, many of those requests reached the 0.7 s after which a provider drops them.
-The class now starts at 16 times, like repairs. The tests with old bundles on limited links still pass. These are the convergence times of 130 simulated validators with 30% cut off, for seeds 1 and 2:
+Validators that return together ask each provider for several bundles at once. At an initial rate of four times the base rate, many of those requests reach the 0.7 s after which a provider drops them.
+A start at 16 times was tried (commit 93d2d6c8) and undone, because liars then raised the p99 on nearly full links to 2.07 s. These are the convergence times of 130 simulated validators with 30% cut off, for seeds 1 and 2:
 
 | Initial rate | 30 payments/s, cut off for the last 8 s | 500/s on shared machines, cut off for 4 s until 4 s before the end |
 |---|---|---|
-| 4 times | 3.5, 3.9 s | 2.0, 1.6 s |
+| **4 times** | 3.5, 3.9 s | 2.0, 1.6 s |
 | 16 times. An idle validator then filled a link of 60 kB/s for 3.8 s | 2.7, 2.3 s | 1.2, 1.0 s |
-| **16 times, but the same 64 KiB/s as before in an idle network** | 3.1, 3.1 s | 1.2, 1.0 s |
+| 16 times, but the same 64 KiB/s as before in an idle network | 3.1, 3.1 s | 1.2, 1.0 s |
 
 ## Limits
 

@@ -30,16 +30,14 @@ type classPolicy struct {
 	maxQueueDelay time.Duration
 	// The least rate, and the rate after an idle period, are these multiples of the base rate.
 	minFactor, initialFactor float64
-	// minInitialRate applies while the log grows too slowly to show that the link is any faster.
-	minInitialRate float64
 }
 
 var classPolicies = [ClassCount]classPolicy{
-	ClassAgreement: {maxQueueDelay: 400 * time.Millisecond, minFactor: 16, initialFactor: 256, minInitialRate: 4 << 20},
-	ClassRepair:    {maxQueueDelay: 100 * time.Millisecond, minFactor: 1, initialFactor: 16, minInitialRate: 256 << 10},
-	ClassCatchUp:   {maxQueueDelay: 50 * time.Millisecond, minFactor: 1, initialFactor: 16, minInitialRate: 64 << 10},
+	ClassAgreement: {maxQueueDelay: 400 * time.Millisecond, minFactor: 16, initialFactor: 256},
+	ClassRepair:    {maxQueueDelay: 100 * time.Millisecond, minFactor: 1, initialFactor: 16},
+	ClassCatchUp:   {maxQueueDelay: 50 * time.Millisecond, minFactor: 1, initialFactor: 4},
 	// An archive fills a gap from one peer at a time, and must outpace the pruning of the logs.
-	ClassStateSync: {maxQueueDelay: 50 * time.Millisecond, minFactor: 8, initialFactor: 8, minInitialRate: 128 << 10},
+	ClassStateSync: {maxQueueDelay: 50 * time.Millisecond, minFactor: 8, initialFactor: 8},
 }
 
 const (
@@ -69,11 +67,11 @@ func newClassState(policy classPolicy, baseRate float64) classState {
 }
 
 func (p classPolicy) getMinRate(baseRate float64) float64 {
-	return min(p.minFactor*max(baseRate, minBaseBytesPerSecond), MaxBytesPerSecond)
+	return min(p.minFactor*baseRate, MaxBytesPerSecond)
 }
 
 func (p classPolicy) getInitialRate(baseRate float64) float64 {
-	return min(max(p.initialFactor*baseRate, p.minInitialRate), MaxBytesPerSecond)
+	return min(p.initialFactor*baseRate, MaxBytesPerSecond)
 }
 
 func (c *classState) getBurstBytes() float64 {

@@ -18,7 +18,7 @@ const (
 	burstDuration = 250 * time.Millisecond
 	// MaxBurstBytes limits that burst.
 	MaxBurstBytes = 1 << 20
-	// minBaseBytesPerSecond replaces a lower base rate in the least rates.
+	// minBaseBytesPerSecond is the base rate while the log grows slowly.
 	minBaseBytesPerSecond = 16 << 10
 	// logRateWindow is the time over which the growth of the log is averaged. It spans several checkpoints.
 	logRateWindow = 8 * time.Second
@@ -78,7 +78,7 @@ func (s *Scheduler) RecordRequiredBytes(byteCount int) {
 }
 
 func (s *Scheduler) getBaseRate() float64 {
-	return s.requiredRate.bytesPerSecond
+	return max(minBaseBytesPerSecond, s.requiredRate.bytesPerSecond)
 }
 
 // AdjustRates adapts the classes to link, and reports whether any sends so much that it needs frequent measurements.
@@ -91,7 +91,7 @@ func (s *Scheduler) AdjustRates(now time.Time, link LinkState) (isBusy bool) {
 	s.link, s.adjustedAt = link, now
 	for class := ClassAgreement; class < ClassCount; class++ {
 		state := &s.classes[class]
-		isBusy = isBusy || state.isLimited || state.sentRate.bytesPerSecond > max(s.getBaseRate(), minBaseBytesPerSecond)
+		isBusy = isBusy || state.isLimited || state.sentRate.bytesPerSecond > s.getBaseRate()
 		state.adjustRate(now, elapsed, link, s.getBaseRate())
 	}
 	return isBusy
