@@ -78,3 +78,6 @@ Eleven of twelve runs with restored disks, downtime and partitions passed. In th
 | `liars-and-disks` | One, with 3.7 s |
 | `random` | Four |
 | `spam-processors` | One, with 2.007 s |
+
+At 93d2d6c8, `large-liars` passed three runs of three on 32 idle cores with AVX2, with worst windows of 1.18 to 1.22 s, so it is no longer expected to fail.
+In the exempt window, with 39% lying or down, the p99 was 2.4, 3.0 and 12.4 s, against 3.5 to 5.3 s at 5feebc5f.

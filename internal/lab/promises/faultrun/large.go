@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"voltra.dev/voltra/internal/lab/promises"
 	"voltra.dev/voltra/internal/lab/scenario"
 )
 
@@ -38,7 +37,7 @@ func listLargeScenarios() []Scenario {
 			r.holdFault(faultTime, interruptByPartition(r, r.listFifth()...))
 			r.interruptAll(interruptByKill, time.Second)
 		}},
-		{Name: "large-liars", countFaulty: countFifth, openBugs: map[promises.Promise]string{promises.PromiseLatency: "KB25"}, inject: func(r *run) {
+		{Name: "large-liars", countFaulty: countFifth, inject: func(r *run) {
 			r.setFaultyMode(scenario.FaultyMixedBasic)
 			r.sleepFor(faultTime)
 			r.exemptFromLatency(settleTime, func() { r.holdFault(faultTime/2, interruptByKill(r, r.listFifth()[1:]...)) })
