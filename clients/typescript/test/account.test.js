@@ -71,7 +71,7 @@ test("concurrent reads fetch one certificate, and from another gateway if the fi
 });
 
 test("a checkpoint whose clocks were ahead is replaced or marked", async (context) => {
-  const template = Buffer.concat([Buffer.of(2), Buffer.from(response.header, "base64").subarray(1)], 341).toString("base64");
+  const template = Buffer.concat([Buffer.of(2), Buffer.from(response.header, "base64").subarray(1)], 385).toString("base64");
   const serveReplay = (leadMillis) => serveProof({ template, timeMillis: Date.now() + leadMillis, timeFloorMillis: Date.now() - 3_600_000 });
   assert.equal((await (await startClient(context, serveReplay(3_600_000))).getAccount(address)).isOutdated, true);
   assert.equal((await (await startClient(context, serveReplay(0), serveProof({ number: 8 }))).getAccount(address)).checkpoint.number, 8);

@@ -44,7 +44,7 @@ export function certifyHeader({ template = Buffer.alloc(181, 1).toString("base64
 
 /** Returns the receipt of a ranged payment that is alone in its checkpoint. */
 export function buildReceipt(id, sequence) {
-  const template = Buffer.alloc(341, 2);
+  const template = Buffer.alloc(385, 2);
   computeHash(Buffer.of(0), Buffer.from(id, "hex"), Buffer.of(0, 0, 0, 0, 0, 0, 0, sequence)).copy(template, 65);
   template.writeUInt32BE(1, 169);
   return { payment_id: id, epoch: 7, sequence: `${sequence}`, leaf_index: 0, path: [], ...certifyHeader({ template: template.toString("base64") }) };
