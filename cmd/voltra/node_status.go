@@ -99,8 +99,10 @@ func checkStatusIdentity(status *api.Status, configuration *config.Config) error
 	if network, err := genesis.Load(configuration.GenesisPath); err == nil && status.NetworkID != network.NetworkID {
 		return fmt.Errorf("api.listen_address %s is held by a validator of network %s, expected network %s", configuration.API.ListenAddress, status.NetworkID, network.NetworkID)
 	}
-	if identity, err := node.LoadIdentity(configuration); err == nil && status.ValidatorIndex != int(identity.Self) {
-		return fmt.Errorf("api.listen_address %s is held by validator %d, expected validator %d", configuration.API.ListenAddress, status.ValidatorIndex, identity.Self)
+	if identity, err := node.LoadIdentity(configuration); err == nil {
+		if index := identity.Membership.GetLatest().FindIndex(identity.Self); status.ValidatorIndex != index {
+			return fmt.Errorf("api.listen_address %s is held by validator %d, expected validator %d", configuration.API.ListenAddress, status.ValidatorIndex, index)
+		}
 	}
 	return nil
 }

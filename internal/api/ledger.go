@@ -34,7 +34,7 @@ type genesisOutput struct {
 
 var (
 	errCheckpointNotFound = newProblem(http.StatusNotFound, "checkpoint_not_found", "the checkpoint is not certified yet, or this validator has pruned it")
-	errChangeNotFound     = newProblem(http.StatusNotFound, "not_found", "this validator has no change with that number")
+	errChangeNotFound     = newProblem(http.StatusNotFound, "change_not_found", "this validator has no change with that number")
 	errReceiptNotFound    = newProblem(http.StatusNotFound, "receipt_not_found", "this validator holds no certified checkpoint with the payment; a receipt exists a few seconds after finality")
 )
 

@@ -58,6 +58,9 @@ func (e *Engine) isGracePeriodOver(now time.Time, progress snow.Progress) bool {
 	if isSplit && age >= e.getGracePeriod()/2 {
 		return true
 	}
+	if e.isBeyondBoundary(e.epochs[1].number) && age >= e.getGracePeriod()+settleTime { // New payments wait, so a faulty batcher must not extend the drain.
+		return true
+	}
 	isSettled := progress.IsClosingSettled || time.Duration(progress.ClosingIdleTicks)*timing.Tick >= settleTime
 	return age >= 2*timing.EpochInterval || (isSettled && age >= e.getGracePeriod())
 }

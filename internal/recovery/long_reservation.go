@@ -153,7 +153,8 @@ func (m *Machine) requestAcks(now time.Time) {
 		state.failedPassCount++
 	}
 	var targets []protocol.ValidatorIndex
-	dueCount := int(time.Duration(m.validatorCount) * min(now.Sub(state.passStart), requestPassDuration) / requestPassDuration)
+	passDuration := m.shortenAtBoundary(requestPassDuration)
+	dueCount := int(time.Duration(m.validatorCount) * min(now.Sub(state.passStart), passDuration) / passDuration)
 	for ; state.passPosition < dueCount; state.passPosition++ {
 		if peer := (int(m.config.Self) + state.passPosition) % m.validatorCount; !state.hasAcked[peer] {
 			targets = append(targets, protocol.ValidatorIndex(peer))

@@ -130,7 +130,7 @@ func decodeReservations(encoded []byte, reservations []EpochReservation) (state 
 func (m *Machine) saveReservations(now time.Time) {
 	reservations, state, interval := &m.reservations, &m.reservations.saved, renewalSaveInterval
 	if state.isUrgent {
-		interval = startSaveInterval
+		interval = m.shortenAtBoundary(startSaveInterval)
 	}
 	// A save lets the stop count as clean. That would hide a crash from the next stale test, unless the file holds the openTest.
 	isUntested := !m.canStore() && state.openTest == nil

@@ -67,8 +67,8 @@ func (c *Config) validateMembership(plan *scenario.Plan) error {
 	const maxJoinCount = 80 // which fit one operation
 	count := c.countGenesisValidators()
 	for _, step := range c.MembershipSteps {
-		if count < 1 || step.ReplaceCount+step.LeaveCount > count || step.JoinCount > maxJoinCount || plan.Tills.IsCheckout || c.ModelledValidatorCount > 0 {
-			return fmt.Errorf("--membership has the step %+v with %d validators; expected --validators to include all newcomers, at most %d of them in a step, and neither --checkout nor --reduced",
+		if count < 1 || step.ReplaceCount+step.LeaveCount > count || step.JoinCount > maxJoinCount || plan.Tills.IsCheckout || c.ModelledValidatorCount > 0 && step.JoinCount+step.LeaveCount > 0 {
+			return fmt.Errorf("--membership has the step %+v with %d validators; expected --validators to include all newcomers, at most %d of them in a step, no --checkout, and only replacements with --reduced",
 				step, count, maxJoinCount)
 		}
 		count += step.JoinCount - step.LeaveCount
