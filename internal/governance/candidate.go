@@ -17,8 +17,10 @@ import (
 
 const (
 	descriptorDomain = "voltra/descriptor/1"
-	// MaxNameBytes and MaxAddressBytes limit a Descriptor.
-	MaxNameBytes, MaxAddressBytes = 64, 128
+	// MaxNameBytes limits the name of a Descriptor.
+	MaxNameBytes = 64
+	// MaxAddressBytes limits its address.
+	MaxAddressBytes = 128
 )
 
 var addressPattern = regexp.MustCompile(`^(?:[A-Za-z0-9._-]+|\[[0-9A-Fa-f:.]+\]):([1-9][0-9]{0,4})$`)

@@ -15,8 +15,10 @@ const (
 	operationVersion = 1
 	// MaxOperationBytes limits one encoded operation.
 	MaxOperationBytes = 16 << 10
-	// MaxProposalOperations and MaxProposalOperationBytes limit the operations of one proposal.
-	MaxProposalOperations, MaxProposalOperationBytes = 64, 32 << 10
+	// MaxProposalOperations limits the operations of one proposal.
+	MaxProposalOperations = 64
+	// MaxProposalOperationBytes limits their total size.
+	MaxProposalOperationBytes = 32 << 10
 )
 
 // Kind selects the effect of an Operation, and the meaning of its Body.
