@@ -22,9 +22,9 @@ type workspace struct {
 
 var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
 
-// Up to these item counts another verifier is faster than verifyBatch; see journal/cpu.md and journal/payment-pipeline.md.
+// Up to these item counts another verifier is faster than verifyBatch; see journal/processor-slack.md and journal/payment-pipeline.md.
 const (
-	maxPortableLengthAVX2 = 4
+	maxPortableLengthAVX2 = 7
 	maxDirectLength       = 4
 )
 

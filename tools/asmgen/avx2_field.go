@@ -20,10 +20,12 @@ const (
 
 var (
 	halfRegisters = []reg.Register{
-		reg.Y0, reg.Y1, reg.Y2, reg.Y3, reg.Y4, reg.Y5, reg.Y6, reg.Y7, reg.Y8, reg.Y9, reg.Y10, reg.Y11, reg.Y12, reg.Y13, reg.Y14, reg.Y15,
+		reg.Y0, reg.Y1, reg.Y2, reg.Y3, reg.Y4, reg.Y5, reg.Y6, reg.Y7, reg.Y8, reg.Y9, reg.Y10, reg.Y11, reg.Y12, reg.Y13,
 	}
 	// Code that names a register, such as these two, runs only while no register is allocated.
-	firstTemporary, secondTemporary = reg.Y13, reg.Y14
+	firstTemporary, secondTemporary = reg.Y12, reg.Y13
+	// These always hold roundingMultiple times the radix, and the inverse of the radix.
+	roundingRegister, scaleRegister = reg.Y14, reg.Y15
 )
 
 // halfKernel emits the AVX2 field arithmetic of one function.
@@ -34,6 +36,8 @@ type halfKernel struct {
 
 func beginHalfKernel(name, signature string) *halfKernel {
 	build.TEXT(name+"AVX2", 0, signature)
+	build.VMOVUPD(getFloatConstant(roundingMultiple*radix), roundingRegister)
+	build.VMOVUPD(getFloatConstant(1.0/radix), scaleRegister)
 	return &halfKernel{frame: allocateFrame(halfFrameSize), freeRegisters: slices.Clone(halfRegisters)}
 }
 

@@ -23,8 +23,9 @@ const (
 	maxFloatLimb = radix/2 + 1<<11
 	// A float64 from minRoundingMultiple times the radix on is a multiple of the radix.
 	minRoundingMultiple = 1 << 52
-	// Adding roundingOffset rounds a value below 2^102 in magnitude to the nearest multiple of the radix.
-	roundingOffset = 1.5 * minRoundingMultiple * radix
+	// Adding roundingMultiple times the radix rounds a value below 2^101 in magnitude to the nearest multiple of the radix.
+	// It is also a sufficient offset for a column of four products.
+	roundingMultiple = minRoundingMultiple*3/2 + 1<<20
 )
 
 func getFloatConstant(value float64) operand.Mem { return getHalfConstant(math.Float64bits(value)) }
@@ -86,10 +87,10 @@ func (k *halfKernel) spillFloats(value element) element {
 // roundToRadix sets each of multiples to the multiple of the radix that is nearest to the same limb of values.
 func roundToRadix(values, multiples []limb) {
 	for index, value := range values {
-		build.VADDPD(getFloatConstant(roundingOffset), value.Op, multiples[index].Op)
+		build.VADDPD(roundingRegister, value.Op, multiples[index].Op)
 	}
 	for _, multiple := range multiples {
-		build.VSUBPD(getFloatConstant(roundingOffset), multiple.Op, multiple.Op)
+		build.VSUBPD(roundingRegister, multiple.Op, multiple.Op)
 	}
 }
 
@@ -110,7 +111,10 @@ func (k *halfKernel) splitLimbs(values []limb) []limb {
 // addCarry adds factor*multiple/radix to sum, and releases multiple, whose bound is in units of the radix.
 // A sum without an operand is zero.
 func (k *halfKernel) addCarry(sum *limb, multiple limb, factor uint64) {
-	scale := getFloatConstant(float64(factor) / radix)
+	scale := operand.Op(scaleRegister)
+	if factor != 1 {
+		scale = getFloatConstant(float64(factor) / radix)
+	}
 	if sum.Op == nil {
 		sum.Op = multiple.Op
 		build.VMULPD(scale, multiple.Op, sum.Op)

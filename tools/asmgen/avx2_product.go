@@ -2,8 +2,10 @@ package main
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/mmcloughlin/avo/build"
+	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
 )
 
@@ -19,34 +21,36 @@ import (
 // maxFoldError bounds the rounding error of low + 19*high, which is below 2^58.
 const maxFoldError = 1 << 4
 
-// highPart is the part of a column that is a multiple of the radix. Its offset and its bound are in units of the radix.
-type highPart struct {
-	register reg.Register
-	// offset keeps the sum above minRoundingMultiple if all terms of the column are negative.
-	offset, bound uint64
-	missingCount  int
-}
-
-// floatProduct is a product before its reduction.
-type floatProduct struct {
-	*halfKernel
-	high [2 * limbCount]highPart
-	low  columns
-}
-
-// productTerm is limb i of the left factor times limb j of the right factor, times weight.
+// productTerm is left times right times weight.
 type productTerm struct {
-	i, j   int
-	weight uint64
+	left, right operand.Op
+	weight      uint64
 	// bound is in units of the radix, and includes the rounding error of the sum.
 	bound uint64
 }
 
-// listTerms returns the terms for each limb of a. If a and b are the same operand, each cross product occurs once.
-func listTerms(a, b element) (rows [limbCount][]productTerm) {
+// loadedFactor is a register that holds weight times the limb at source.
+type loadedFactor struct {
+	source   operand.Op
+	weight   uint64
+	register reg.Register
+}
+
+// floatProduct emits a product column by column. Vector loads would limit its speed, so limbs stay in registers where they fit.
+type floatProduct struct {
+	*halfKernel
+	isSquare bool
+	factors  []loadedFactor
+	// low is that part of the current column, and carries holds the inputs of addCarry for the next.
+	low     limb
+	carries []limb
+}
+
+// listTerms returns the terms of each column. If a and b are the same operand, each cross product occurs once.
+func listTerms(a, b element) (terms [2 * limbCount][]productTerm) {
 	for i := range a {
 		for j := range b {
-			term := productTerm{i: i, j: j, weight: 1}
+			term := productTerm{left: a[i].Op, right: b[j].Op, weight: 1}
 			if a == b && j < i {
 				continue
 			} else if a == b && j > i {
@@ -56,116 +60,135 @@ func listTerms(a, b element) (rows [limbCount][]productTerm) {
 			requireBound(b[j], maxFloatLimb)
 			high, low := bits.Mul64(term.weight*a[i].bound, b[j].bound)
 			term.bound = (high<<(64-limbBits) | low>>limbBits) + 2
-			rows[i] = append(rows[i], term)
+			terms[i+j] = append(terms[i+j], term)
 		}
 	}
-	return rows
+	return terms
 }
 
 // multiplyFloats returns a*b, reduced and in registers. It needs all registers, so a and b must be in memory.
-func (k *halfKernel) multiplyFloats(a, b element) element {
-	p, rows := &floatProduct{halfKernel: k}, listTerms(a, b)
-	for _, row := range rows {
-		for _, term := range row {
-			high := &p.high[term.i+term.j]
-			high.offset, high.missingCount = max(high.offset, minRoundingMultiple)+term.bound, high.missingCount+1
+func (k *halfKernel) multiplyFloats(a, b element) (result element) {
+	p, terms := &floatProduct{halfKernel: k, isSquare: a == b}, listTerms(a, b)
+	for column := range result {
+		low := p.sumColumn(terms[column:])
+		result[column] = k.storeLimb(low.Op, low.bound)
+		k.releaseRegister(low.Op)
+	}
+	nineteen := k.loadFloat(getFloatConstant(19))
+	var multiples element
+	for index := range result {
+		result[index], multiples[index] = k.foldColumn(result[index], p.sumColumn(terms[limbCount+index:]), nineteen)
+		if index > 0 {
+			k.addCarry(&result[index], multiples[index-1], 1)
 		}
 	}
-	completeCount := 0
-	for i, row := range rows {
-		for p.addRow(row, a[i], b); completeCount < len(p.high) && p.high[completeCount].missingCount == 0; completeCount++ {
-			p.completeColumn(completeCount)
-		}
-	}
-	return p.foldColumns()
+	k.addCarry(&result[0], multiples[limbCount-1], 19)
+	k.releaseRegister(nineteen)
+	return result
 }
 
-// addRow emits each step for all terms before the next step, so that adjacent instructions are independent.
-func (p *floatProduct) addRow(row []productTerm, left limb, right element) {
-	factors := []reg.Register{p.loadFloat(left.Op)} // by weight, from 1
-	if row[len(row)-1].weight == 2 {
-		factors = append(factors, p.allocateRegister())
-		build.VADDPD(factors[0], factors[0], factors[1])
-	}
-	remainders := make([]limb, len(row))
-	for index, term := range row {
-		high := &p.high[term.i+term.j]
-		if high.register == nil {
-			requireBound(limb{bound: high.offset}, maxExactInteger)
-			high.register = p.loadFloat(getFloatConstant(float64(high.offset) * radix))
+func (p *floatProduct) loadFactor(source operand.Op, weight uint64) reg.Register {
+	for _, factor := range p.factors {
+		if factor.source == source && factor.weight == weight {
+			return factor.register
 		}
-		remainders[index] = limb{high.register, radix / 2}
-		if high.bound += term.bound; high.offset+high.bound > maxExactInteger { // It is below twice the offset.
-			remainders[index].bound = radix
-		}
-		high.register = p.loadFloat(right[term.j].Op)
-		build.VFMADD213PD(remainders[index].Op, factors[term.weight-1], high.register)
 	}
-	for index, term := range row {
-		build.VSUBPD(p.high[term.i+term.j].register, remainders[index].Op, remainders[index].Op)
+	register := p.loadFloat(source)
+	if weight == 2 {
+		build.VADDPD(register, register, register)
 	}
-	for index, term := range row {
-		build.VFMADD231PD(right[term.j].Op, factors[term.weight-1], remainders[index].Op)
-	}
-	for _, factor := range factors {
-		p.releaseRegister(factor)
-	}
-	for index, term := range row {
-		p.addRemainder(term.i+term.j, remainders[index])
-	}
+	p.factors = append(p.factors, loadedFactor{source, weight, register})
+	return register
 }
 
-func (p *floatProduct) addRemainder(column int, remainder limb) {
-	if p.high[column].missingCount--; p.low[column].Op == nil {
-		p.low[column] = remainder
+// releaseFactors releases those that none of terms needs.
+func (p *floatProduct) releaseFactors(terms []productTerm) {
+	p.factors = slices.DeleteFunc(p.factors, func(factor loadedFactor) bool {
+		isNeeded := slices.ContainsFunc(terms, func(term productTerm) bool {
+			return term.left == factor.source && term.weight == factor.weight || p.isSquare && term.right == factor.source && factor.weight == 1
+		})
+		if !isNeeded {
+			p.releaseRegister(factor.register)
+		}
+		return !isNeeded
+	})
+}
+
+// sumColumn returns the low part of the first of the remaining columns, in a register.
+func (p *floatProduct) sumColumn(remaining [][]productTerm) limb {
+	// The offset keeps high above minRoundingMultiple if all terms are negative.
+	terms, carries, offset, maxLow := slices.Concat(remaining...), p.carries, uint64(minRoundingMultiple), uint64(maxExactInteger)
+	for _, term := range remaining[0] {
+		offset += term.bound
+	}
+	offsetOperand := operand.Op(roundingRegister)
+	if offset = max(offset, roundingMultiple); offset > roundingMultiple {
+		offsetOperand = newExactLimb(getFloatConstant(float64(offset)*radix), offset).Op
+	}
+	if len(remaining) > limbCount {
+		maxLow -= radix/2 + maxFoldError
+	}
+	p.low, p.carries = limb{}, nil
+	var high limb
+	for index, term := range remaining[0] {
+		if index == 0 {
+			high.Op = p.loadFloat(offsetOperand)
+		}
+		remainder := p.addTerm(&high, offset, term)
+		p.releaseFactors(terms[index+1:])
+		p.reserveRange(maxLow - remainder.bound)
+		p.addRemainder(remainder)
+	}
+	for _, carry := range carries {
+		p.reserveRange(maxLow - carry.bound)
+		p.addCarry(&p.low, carry, 1)
+	}
+	if high.Op != nil {
+		build.VSUBPD(offsetOperand, high.Op, high.Op)
+		p.carries = append(p.carries, high)
+	}
+	return p.low
+}
+
+// addTerm returns the remainder. The bound of high excludes offset, and both are in units of the radix.
+func (p *floatProduct) addTerm(high *limb, offset uint64, term productTerm) (remainder limb) {
+	left, right := p.loadFactor(term.left, term.weight), p.loadFactor(term.right, 1)
+	remainder, *high = limb{high.Op, radix / 2}, limb{p.loadFloat(high.Op), high.bound + term.bound}
+	if offset+high.bound > maxExactInteger { // It is below twice the offset.
+		remainder.bound = radix
+	}
+	build.VFMADD231PD(right, left, high.Op)
+	build.VSUBPD(high.Op, remainder.Op, remainder.Op)
+	build.VFMADD231PD(right, left, remainder.Op)
+	return remainder
+}
+
+func (p *floatProduct) addRemainder(remainder limb) {
+	if p.low.Op == nil {
+		p.low = remainder
 		return
 	}
-	low := p.reserveRange(column, remainder.bound)
-	build.VADDPD(remainder.Op, low.Op, low.Op)
-	*low = newExactLimb(low.Op, low.bound+remainder.bound)
+	build.VADDPD(remainder.Op, p.low.Op, p.low.Op)
+	p.low = newExactLimb(p.low.Op, p.low.bound+remainder.bound)
 	p.releaseRegister(remainder.Op)
 }
 
-// reserveRange returns the low part of a column, after a carry if a further term of this bound could make it or its fold inexact.
-func (p *floatProduct) reserveRange(column int, bound uint64) *limb {
-	if column < limbCount {
-		bound += radix/2 + maxFoldError
-	}
-	if p.low[column].bound+bound > maxExactInteger {
-		p.addCarry(&p.low[column+1], p.splitLimbs(p.low[column:][:1])[0], 1)
-	}
-	return &p.low[column]
-}
-
-// completeColumn carries the high part, which the last column lacks, and moves the low part to the frame.
-func (p *floatProduct) completeColumn(column int) {
-	low, high := p.low[column], p.high[column]
-	p.low[column] = p.storeLimb(low.Op, low.bound)
-	p.releaseRegister(low.Op)
-	if high.register != nil {
-		build.VSUBPD(getFloatConstant(float64(high.offset)*radix), high.register, high.register)
-		p.addCarry(p.reserveRange(column+1, high.bound), limb{high.register, high.bound}, 1)
+// reserveRange carries from the low part if it can exceed limit.
+func (p *floatProduct) reserveRange(limit uint64) {
+	if values := []limb{p.low}; p.low.bound > limit {
+		p.carries = append(p.carries, p.splitLimbs(values)...)
+		p.low = values[0]
 	}
 }
 
-// foldColumns uses 2^255 = 19. The sum low + 19*high rounds, so it only determines the carry,
-// and the limb is then computed as 19*high - carry + low.
-func (p *floatProduct) foldColumns() (result element) {
-	nineteen, multiples := p.loadFloat(getFloatConstant(19)), make([]limb, limbCount)
-	for index := range result {
-		low, high := p.low[index], p.low[index+limbCount]
-		result[index] = limb{p.loadFloat(high.Op), radix/2 + maxFoldError}
-		requireBound(low, maxExactInteger-result[index].bound)
-		multiples[index] = limb{p.loadFloat(low.Op), (low.bound+19*high.bound+maxFoldError)/radix + 1}
-		build.VFMADD231PD(nineteen, result[index].Op, multiples[index].Op)
-	}
-	roundToRadix(multiples, multiples)
-	for index := range result {
-		build.VFMSUB213PD(multiples[index].Op, nineteen, result[index].Op)
-	}
-	for index := range result {
-		build.VADDPD(p.low[index].Op, result[index].Op, result[index].Op)
-	}
-	p.releaseRegister(nineteen)
-	return p.addCarries(&result, multiples)
+// foldColumn splits low + 19*high, by 2^255 = 19. That sum rounds, so it only determines
+// the multiple of the radix, and the limb is then computed as 19*high - multiple + low.
+func (k *halfKernel) foldColumn(low, high limb, nineteen reg.Register) (result, multiple limb) {
+	result, multiple = limb{high.Op, radix/2 + maxFoldError}, limb{k.loadFloat(low.Op), (low.bound+19*high.bound+maxFoldError)/radix + 1}
+	requireBound(low, maxExactInteger-result.bound)
+	build.VFMADD231PD(nineteen, high.Op, multiple.Op)
+	roundToRadix([]limb{multiple}, []limb{multiple})
+	build.VFMSUB213PD(multiple.Op, nineteen, result.Op)
+	build.VADDPD(low.Op, result.Op, result.Op)
+	return result, multiple
 }
