@@ -34,6 +34,9 @@ All are from Zen 5, with `GODEBUG=cpu.avx512f=off` for AVX2. The machine had a l
 | A datagram; an HTTP request; storing a payment; collector and allocation for an entry | 16; 185; 0.5; 2.3 | Not measured again: derived from the profiles in [wake-ups.md](wake-ups.md) and [cpu.md](cpu.md#third-pass) |
 | 1,000 streamed bytes; a VRF; packing with IFMA | 2; four signatures; 3 a payment | Estimates |
 
+[processor-slack.md](processor-slack.md) later scaled six of these by the ratio of the new code's time to the old, on a Xeon: a datagram is 9.7, and with AVX2 a group 240, a signature in it 4.6,
+the subgroup check 3.2, a payment of a batch 5.3 and its execution 1.7. The results below have the earlier values.
+
 IFMA shares the loop's costs with AVX2. The regression times replicas with cold caches, on a busy machine. Its sample is a whole round, because the voter counts statuses some time after their arrival.
 So a round's units are collinear: `status` got 0, and `round_byte` 3.6 us. The sum is right, and a single value may not be.
 

@@ -13,9 +13,15 @@ The target was 0.38 core, and 0.25 with IFMA. **Both are missed.**
 
 ## Result
 
-The reduced simulation of 2,000 validators, `--checkout --faulty mixed --double-spend-percent 1 --seed 2`, with unit costs scaled by the ratios below. No network of that size has run these changes.
+The reduced simulation of 2,000 validators, `--checkout --faulty mixed --double-spend-percent 1 --seed 4 --seconds 7 --warm-up 5s --timeout 4s`, one run each, with unit costs scaled by the ratios below. No network of that size has run these changes.
 
-RESULT_TABLE
+| Version | Cores | Loop, transport, verification | p50 / p99, ms | Without an outcome in 4 s |
+|---|---|---|---|---|
+| 5feebc5, AVX2 | 0.643 | 0.174, 0.189, 0.187 | Over 4,000 | 52% |
+| With these changes, and other work on the protocol | 0.538 | 0.176, 0.106, 0.139 | 1,861 / 3,063 | 0.08% |
+| The same with `--processor ifma` | 0.425 | 0.167, 0.109, 0.045 | 1,357 / 1,670 | 2 payments |
+
+All three ended without convergence in the 3 s that they allowed. Rounds take 130 to 160 ms, and the model's network queues are 90% busy.
 
 130 processes on Zen 3, alternately, with 100,000 wallets, continental delays and 1,472-byte datagrams:
 `voltra-lab bench --validators 130 --rate 1000 --seconds 15 --warm-up 5s --timeout 8s --faulty mixed --double-spend-percent 1 --checkout --seed N`.
@@ -32,7 +38,7 @@ A flooder quadruples the entries at this rate, and still saturates the machine.
 ## 1. Products by fused multiply-add
 
 `VPMULUDQ` multiplies 32 bits, so a product took 100 of them, and about 280 arithmetic instructions with the cutting and joining of limbs. A fused multiply-add multiplies 53 bits.
-With five signed limbs as `float64`, a product takes 143 instructions and a square 107 instead of 183. All results are exact, which the generator proves from the limb bounds.
+With five signed limbs as `float64`, a product takes 143 instructions and a square 108 instead of 183. All results are exact, which the generator proves from the limb bounds.
 The 240 last doublings also use one lane for each coordinate now, as with IFMA.
 
 | By count, for four products | Instructions | Verdict |
@@ -44,7 +50,15 @@ The 240 last doublings also use one lane for each coordinate now, as with IFMA.
 
 Microseconds a payment in three alternating runs of `go test ./internal/fastpath -run - -bench Verdicts/payments=150`:
 
-VERIFIER_TABLE
+| Zen 3 | One batch of 150 | Eight together |
+|---|---|---|
+| Before | 20.7, 12.5, 12.2 | 16.5, 11.1, 10.5 |
+| Float limbs, row by row | 9.4, 9.2, 9.1 | 7.6, 7.6, 7.7 |
+| The same in a second series | 9.1, 13.1, 11.2 | 7.7, 8.2, 8.4 |
+| **Column by column, with the factors in registers** | 8.8, 8.6, 8.9 | 7.2, 7.4, 7.5 |
+
+**Wrong guess:** I expected a factor of 1.75 from the instruction count, and got 1.45. Halving the vector loads explained only a little of the difference.
+A payment in a large group has about 42,000 instructions, or 4.4 us at three in each cycle of 3.2 GHz.
 
 On the Xeon, the least of 12 runs fell from 14.5 to 9.2 for one batch and from 11.4 to 7.8 for eight. A square there took 54 cycles, which is the limit of two floating-point ports.
 Separating a product's columns from their reduction by other work gained nothing.
