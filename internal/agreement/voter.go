@@ -75,6 +75,8 @@ type Voter struct {
 	// startTimes holds the times at which the timer began the view before the timer view, and the timer view. Each can be zero.
 	startTimes  [2]time.Time
 	hasProposal bool // of the timer view
+	// hasFailedProposal means that a view with a valid proposal has timed out. One faulty leader can cause that.
+	hasFailedProposal bool
 }
 
 // NewVoter returns a Voter in view 0.
@@ -101,7 +103,7 @@ func (v *Voter) GetTimeout(view uint32) time.Duration {
 	return max(base+growth, min(measuredTimeoutFactor*v.viewDuration, maxMeasuredSteps*base))
 }
 
-// RecordProposal tells that view has a valid proposal. If it times out all the same, the next view gets more time.
+// RecordProposal tells that view has a valid proposal. From the second such view that times out, the next view gets more time.
 func (v *Voter) RecordProposal(view uint32) { v.hasProposal = v.hasProposal || view == v.timerView }
 
 // MeasureView returns the time since the timer began view, or 0 unless that is one of its last two.
@@ -139,9 +141,10 @@ func (v *Voter) AdvanceTimer(now time.Time, view uint32) {
 	if view <= v.timerView || view > MaxView {
 		return
 	}
-	if v.hasProposal {
+	if v.hasProposal && v.hasFailedProposal {
 		v.viewDuration = max(v.viewDuration, v.MeasureView(now, v.timerView))
 	}
+	v.hasFailedProposal = v.hasFailedProposal || v.hasProposal
 	var previousStart time.Time
 	if view == v.timerView+1 {
 		previousStart = v.startTimes[1]

@@ -99,6 +99,8 @@ type queuedPayment struct {
 	isBehindGap bool
 	// isReserved tells that promoteOccasional keeps it in a full queue.
 	isReserved bool
+	// isLeftOut tells that the forming checkpoint omits its entry in the closing epoch.
+	isLeftOut bool
 	lane.Payment
 }
 
@@ -152,6 +154,13 @@ func (b *Batcher) HandleForward(now time.Time, from protocol.ValidatorIndex, mes
 	}
 	*queued = queuedPayment{Payment: lane.NewPayment(b.config.Members.NetworkID, &signed), gateway: from, queuedAt: now}
 	b.enqueuePayment(queued)
+}
+
+// RepeatPayments queues the payments of a batch of self that the forming checkpoint leaves out.
+func (b *Batcher) RepeatPayments(now time.Time, self protocol.ValidatorIndex, payments []lane.Payment) {
+	for index := range payments {
+		b.requeuePayment(&queuedPayment{Payment: lane.NewPayment(b.config.Members.NetworkID, &payments[index].Signed), gateway: self, queuedAt: now, isLeftOut: true})
+	}
 }
 
 // hasCapacity is queueShares.hasCapacity for a limit of batchCount full batches.
@@ -259,7 +268,7 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 			b.releasePayment(next)
 		case next.Sequence >= chain.NextSequence && b.isSuperseded(target, &next.Payment): // Its gateway forwards it to the sequencer.
 			b.releasePayment(next)
-		case b.isCoinSelected(&next.Payment) || !b.needsEntry(target, &next.Payment):
+		case b.isCoinSelected(&next.Payment) || !b.needsEntry(target, &next.Payment, next.isLeftOut):
 			if next.IsRanged() && next.Sequence >= chain.NextSequence { // It takes the following coin once this one is decided.
 				b.blocked = append(b.blocked, next)
 			} else {
@@ -394,7 +403,7 @@ func (b *Batcher) isCoinSelected(candidate *lane.Payment) bool {
 }
 
 // needsEntry is false for a payment that is a rival of a live entry or already packed, or whose coin is spent.
-func (b *Batcher) needsEntry(target Target, candidate *lane.Payment) bool {
+func (b *Batcher) needsEntry(target Target, candidate *lane.Payment, isLeftOut bool) bool {
 	if id, isPacked := b.getPackedEntries(target.Epoch)[candidate.GetCoin()]; isPacked && id != candidate.ID {
 		return false
 	}
@@ -404,7 +413,7 @@ func (b *Batcher) needsEntry(target Target, candidate *lane.Payment) bool {
 			continue
 		}
 		isPacked := entry.IsDecided || entry.Lane == target.Lane || !b.canOvertake(target, entry)
-		isUseless := entry.Epoch < target.Epoch && b.chains.GetChain(candidate).IsMisordered(entry)
+		isUseless := entry.Epoch < target.Epoch && (isLeftOut || b.chains.GetChain(candidate).IsMisordered(entry))
 		if entry.Payment.ID != candidate.ID || (isPacked && !isUseless) {
 			return false
 		}

@@ -17,20 +17,25 @@ func (c *Coordinator) skipAbsentLeader(now time.Time) {
 	}
 }
 
+// skipSuspectedLeaders ends each scheduled view whose leader is suspected, is catching up, or has sent an invalid payload.
+func (c *Coordinator) skipSuspectedLeaders(now time.Time) {
+	for view := c.voter.GetTimerView(); view < scheduledLeaderCount; view++ {
+		if leader := c.leaders.GetLeader(view); c.config.Sample.GetSuspectedDuration(leader) == 0 && !c.config.Sample.IsCatchingUp(leader) && !c.isFaulty[leader] {
+			return
+		}
+		c.voter.AdvanceTimer(now, view+1)
+	}
+}
+
 // In a long view every validator probes the leader, because few have it in their sample. An echo takes one round trip,
 // so it gets 1/probeTimeoutDivisor of the timeout of a view.
 const probeTimeoutDivisor = 8
 
-// skipSuspectedLeader ends the timer view if its leader is suspected or catching up. After the scheduled views, that leader must have been
-// silent for the view's whole timeout. The timeouts grow, so the false suspicions of a slow network cannot fail every view.
-func (c *Coordinator) skipSuspectedLeader(now time.Time) {
-	view := c.voter.GetTimerView()
-	sample, leader := c.config.Sample, c.leaders.GetLeader(view)
-	duration, timeout := sample.GetSuspectedDuration(leader), c.voter.GetTimeout(view)
-	isSilent := duration >= timeout || timeout >= minAbsenceDuration && sample.ProbePeer(leader, timeout/probeTimeoutDivisor)
-	if isSilent || (view < scheduledLeaderCount && (duration > 0 || sample.IsCatchingUp(leader))) {
-		c.voter.AdvanceTimer(now, view+1)
-	}
+// isLeaderSilent reports whether the leader of view has been suspected for the view's whole timeout, or answers no probe.
+// The timeouts grow, so the false suspicions of a slow network cannot fail every view.
+func (c *Coordinator) isLeaderSilent(view uint32) bool {
+	sample, leader, timeout := c.config.Sample, c.leaders.GetLeader(view), c.voter.GetTimeout(view)
+	return sample.GetSuspectedDuration(leader) >= timeout || timeout >= minAbsenceDuration && sample.ProbePeer(leader, timeout/probeTimeoutDivisor)
 }
 
 // minAbsenceDuration separates validators that were down from those that are slow, for which the view timeout must grow.
@@ -84,7 +89,10 @@ func (c *Coordinator) tickTimer(now time.Time) {
 		c.voter.ResetTimeout(now)
 	}
 	if c.report != nil {
-		c.skipSuspectedLeader(now)
+		if view := c.voter.GetTimerView(); c.isLeaderSilent(view) || c.isStepLate(now) {
+			c.voter.AdvanceTimer(now, view+1)
+		}
+		c.skipSuspectedLeaders(now)
 	}
 	view := c.voter.GetTimerView()
 	var earlyBy time.Duration

@@ -66,8 +66,9 @@ func (c *Coordinator) choosePolicy(now time.Time, lead *leadership) buildPolicy 
 	hasFailedViews := c.proposedViewCount >= failedViewThreshold
 	isVetoLikely := lead.hasOwnVeto || (hasFailedViews && lead.view%2 == 1)
 	retainsLocks := isVetoLikely || (!hasFailedViews && c.config.Reviewer.IsRecovering())
-	// Further reports usually determine every entry, at a lower cost.
-	policy := buildPolicy{listsUndetermined: now.Sub(lead.quorumTime) >= c.config.ViewTimeout/4, retainsLocks: retainsLocks, requiresLocks: isVetoLikely}
+	// Further reports usually determine every entry, at a lower cost. An outage leaves too few for that.
+	listsUndetermined := now.Sub(lead.quorumTime) >= c.config.ViewTimeout/4 || c.config.Sample.IsOutage()
+	policy := buildPolicy{listsUndetermined: listsUndetermined, retainsLocks: retainsLocks, requiresLocks: isVetoLikely}
 	if lead.hasOwnVeto {
 		policy.decidedEntries = c.config.Reviewer.GetDecidedEntries()
 	}
@@ -113,7 +114,7 @@ func (c *Coordinator) awaitsReports(proposal *Proposal, elapsed time.Duration) b
 func (c *Coordinator) newSelector(elapsed time.Duration, policy buildPolicy) *selector {
 	members := c.config.Members
 	selection := &selector{
-		members: members, epoch: c.epoch, reports: slices.Clip(c.pool.reports), fetchedChains: maps.Clone(c.pool.chains),
+		members: members, epoch: c.epoch, reports: slices.Clip(c.pool.reports), fetchedChains: map[chainKey][]ChainHeader{},
 		doublingCount: int(elapsed * doublingsPerTimeout / max(c.config.ViewTimeout, 1)),
 	}
 	if policy.retainsLocks {
@@ -126,7 +127,9 @@ func (c *Coordinator) newSelector(elapsed time.Duration, policy buildPolicy) *se
 			headers[height] = ChainHeader{Header: chain[height].Header, Hash: chain[height].Hash}
 		}
 		selection.ownChains = append(selection.ownChains, headers)
+		c.addReceivedChains(selection.fetchedChains, laneIndex, headers)
 	}
+	maps.Copy(selection.fetchedChains, c.pool.chains)
 	return selection
 }
 

@@ -23,6 +23,8 @@ const viewWindow = 2
 type Lanes interface {
 	// GetChain returns the chain that this validator follows. Its batches are in the write-ahead log.
 	GetChain(lane int) []*lane.Batch
+	// FindReceivedBatch returns an unverified batch beyond that chain, or nil.
+	FindReceivedBatch(lane, height int) *lane.Sealed
 	// GetForkProofs returns known fork proofs. Those of this epoch and the next are used.
 	GetForkProofs() [][2]lane.SignedHeader
 	// GetInvalidBatches returns invalid batches of this epoch and the next whose batchers' signatures are verified.
@@ -45,6 +47,8 @@ type Sample interface {
 	ProbePeer(peer protocol.ValidatorIndex, timeout time.Duration) (isSilent bool)
 	// IsCatchingUp reports whether peer is a member whose statuses are several checkpoints behind.
 	IsCatchingUp(peer protocol.ValidatorIndex) bool
+	// HasQuorumApplied reports whether a quorum's share of the members has applied Config.Previous.
+	HasQuorumApplied() bool
 	// IsSubscriber reports whether this validator is in the sample of peer.
 	IsSubscriber(peer protocol.ValidatorIndex) bool
 }
@@ -67,8 +71,8 @@ type Config struct {
 	EncodeBroadcast func(topic broadcast.Topic, payload []byte, silentShare float64) []protocol.Message
 	Sample          Sample
 	ViewTimeout     time.Duration // of view 0
-	// PreviousViewDuration is GetViewDuration of the previous Coordinator, or 0.
-	PreviousViewDuration time.Duration
+	// PreviousDurations is GetDurations of the previous Coordinator, if there is one.
+	PreviousDurations Durations
 	// SelectOperations, if not nil, returns the governance operations for a proposal.
 	SelectOperations func() [][]byte
 	// OnCertificate receives the verified certificate, once, also if it came through HandleCertificate.
@@ -104,9 +108,10 @@ type Coordinator struct {
 	viewProposalView uint32
 	isEnvelopeSeen   map[uint32]bool // by view, from the current view up to the window
 	certificate      *agreement.Certificate
-	viewDuration     time.Duration // of the view of certificate
+	durations        Durations
 	isBundleSent     bool
-	lockedAt         time.Time
+	// These are the times of the latest proposal, of the latest lock, and of the first tick after the report with Sample.HasQuorumApplied.
+	proposedAt, lockedAt, quorumAppliedAt time.Time
 	// proposedViewCount is the number of views whose valid proposal has arrived since the start.
 	proposedViewCount int
 
@@ -135,14 +140,14 @@ func NewCoordinator(config Config) *Coordinator {
 		isEnvelopeSeen: map[uint32]bool{}, isFaulty: map[protocol.ValidatorIndex]bool{}, isVerifying: map[verification]bool{},
 		repeatedBytes: peerbudget.New(repeatedLimits),
 		review:        reviewState{isBatchValid: map[protocol.Hash]bool{}},
-		holdings:      holdings{fetched: map[protocol.Hash]*lane.Sealed{}, isLogged: map[protocol.Hash]bool{}},
+		holdings:      holdings{fetched: map[protocol.Hash]*lane.Sealed{}, isLogged: map[protocol.Hash]bool{}, isChecked: map[*lane.Sealed]bool{}},
 	}
 	c.leaders = protocol.Memoize(config.Cache, "checkpoint/leaders", func() protocol.Hash { return c.root },
 		func() LeaderOrder { return NewLeaderOrder(members, config.Previous) })
 	c.random = rand.New(rand.NewPCG(binary.BigEndian.Uint64(c.root[:]), uint64(config.Self)))
 	c.voter = agreement.NewVoter(agreement.Config{
 		NetworkID: members.NetworkID, Epoch: c.epoch, PreviousRoot: c.root, Keyring: config.Keyring,
-		Actions: config.Actions, RecordKind: recordVoter, BaseTimeout: config.ViewTimeout, PreviousViewDuration: config.PreviousViewDuration,
+		Actions: config.Actions, RecordKind: recordVoter, BaseTimeout: config.ViewTimeout, PreviousViewDuration: config.PreviousDurations.View,
 	})
 	return c
 }
@@ -203,6 +208,7 @@ func (c *Coordinator) SubmitReport(now time.Time, report Report) {
 		return
 	}
 	c.skipAbsentLeader(now)
+	c.skipSuspectedLeaders(now)
 	c.ReplaceReport(report)
 	c.advanceState(now)
 }
@@ -215,9 +221,6 @@ func (c *Coordinator) ReplaceReport(report Report) {
 
 // GetView returns the view that this validator's timer has reached.
 func (c *Coordinator) GetView() uint32 { return c.voter.GetTimerView() }
-
-// GetViewDuration returns the time that the view of the certificate has taken here, or 0 if that is unknown.
-func (c *Coordinator) GetViewDuration() time.Duration { return c.viewDuration }
 
 // AdvanceToView raises the timer view. The caller has seen at least one honest validator in view or later.
 func (c *Coordinator) AdvanceToView(now time.Time, view uint32) {
@@ -331,7 +334,7 @@ func (c *Coordinator) HandleCertificate(now time.Time, from protocol.ValidatorIn
 		return
 	}
 	c.certificate, c.leaderships, c.pool = certificate, nil, reportPool{}
-	c.viewDuration = c.voter.MeasureView(now, certificate.View)
+	c.durations = c.measureDurations(now, certificate.View)
 	c.holdings.suggestPeer(from)
 	c.config.OnCertificate(now, certificate)
 	c.advanceState(now)

@@ -5,17 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 )
 
 // The leader of view 0 sends a valid proposal without a delay, and no lock.
 func TestFaultyLeaderCannotLengthenTheNextView(t *testing.T) {
-	const failure = "timeout of view 1"
-	if knownbug.ExpectFailure(t, "KB571", failure) {
-		return
-	}
 	n := newTestNetwork(t, newFixture(t, 5, 1), 1)
 	proposal, err := n.verifyDraft(n.buildDraft(make([]Report, n.members.Parameters.Quorum), nil))
 	require.NoError(t, err)
@@ -25,5 +20,5 @@ func TestFaultyLeaderCannotLengthenTheNextView(t *testing.T) {
 	c.acceptProposal(n.now, 0, proposal)
 	c.Tick(n.now.Add(testViewTimeout))
 	require.EqualValues(t, 1, c.GetView())
-	require.LessOrEqual(t, c.voter.GetTimeout(1), testViewTimeout*5/4, failure)
+	require.LessOrEqual(t, c.voter.GetTimeout(1), testViewTimeout*5/4, "timeout of view 1")
 }

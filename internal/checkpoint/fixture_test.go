@@ -135,6 +135,7 @@ func (f fixture) signQuorum(phase agreement.Phase, view uint32, proposalHash pro
 
 // testLanes implements Lanes.
 type testLanes struct {
+	received       []*lane.Sealed
 	chains         [][]*lane.Batch
 	forkProofs     []ForkProof
 	invalidBatches []*lane.Sealed
@@ -143,3 +144,12 @@ type testLanes struct {
 func (l *testLanes) GetChain(laneIndex int) []*lane.Batch { return l.chains[laneIndex] }
 func (l *testLanes) GetForkProofs() []ForkProof           { return l.forkProofs }
 func (l *testLanes) GetInvalidBatches() []*lane.Sealed    { return l.invalidBatches }
+
+func (l *testLanes) FindReceivedBatch(laneIndex, height int) *lane.Sealed {
+	for _, batch := range l.received {
+		if batch.Lane == laneIndex && batch.Height == height {
+			return batch
+		}
+	}
+	return nil
+}

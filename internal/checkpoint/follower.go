@@ -182,6 +182,7 @@ func (c *Coordinator) acceptProposal(now time.Time, view uint32, proposal *Propo
 	if view >= c.voter.GetView() {
 		if c.viewProposal == nil || view > c.viewProposalView {
 			c.proposedViewCount++
+			c.proposedAt = now
 		}
 		c.voter.EnterView(now, view)
 		c.voter.RecordProposal(view)

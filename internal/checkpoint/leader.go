@@ -210,6 +210,9 @@ func (c *Coordinator) chooseProposal(now time.Time, lead *leadership) {
 // awaitHigherLock reports whether the leader still waits for late view-change votes or for proof of a claimed lock.
 // Both waits are fractions of the view's timeout, so false claims delay a view but cannot fail it.
 func (c *Coordinator) awaitHigherLock(now time.Time, lead *leadership) bool {
+	if getLockRank(c.voter.GetLock()) == lead.view { // No earlier view has a higher lock.
+		return false
+	}
 	var claimants []protocol.ValidatorIndex
 	for _, claim := range lead.lockClaims {
 		if claim.lockRank > getLockRank(c.voter.GetLock()) && !c.isFaulty[claim.validator] {

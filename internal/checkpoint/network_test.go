@@ -114,10 +114,10 @@ func (n *testNetwork) requireBundles(timeout time.Duration) time.Duration {
 
 // testSample implements Sample. Its members are also the subscribers, and nil stands for all validators.
 type testSample struct {
-	isCatchingUp      bool
-	suspectedDuration time.Duration
-	silentShare       float64
-	members           []protocol.ValidatorIndex
+	isCatchingUp, isQuorumBehind bool
+	suspectedDuration            time.Duration
+	silentShare                  float64
+	members                      []protocol.ValidatorIndex
 	// probedDuration is the time for which the probed peer has not answered.
 	probedDuration time.Duration
 }
@@ -135,6 +135,8 @@ func (s testSample) GetSuspectedDuration(protocol.ValidatorIndex) time.Duration 
 }
 
 func (s testSample) IsCatchingUp(protocol.ValidatorIndex) bool { return s.isCatchingUp }
+
+func (s testSample) HasQuorumApplied() bool { return !s.isQuorumBehind }
 
 func (testSample) GetUnconfirmedShare() float64 { return 0 }
 

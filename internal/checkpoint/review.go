@@ -65,6 +65,14 @@ func (c *Coordinator) recordBlockReason(format string, arguments ...any) {
 // CountProposedViews returns the number of views whose valid proposal has arrived since the start.
 func (c *Coordinator) CountProposedViews() int { return c.proposedViewCount }
 
+// GetProposal returns the latest view's valid proposal, or nil.
+func (c *Coordinator) GetProposal() *Proposal {
+	if c.viewProposal == nil {
+		return nil
+	}
+	return c.viewProposal.Proposal
+}
+
 // FetchViewProposal returns the latest view's valid proposal with its eligible batches, or requests the missing ones and returns nil.
 func (c *Coordinator) FetchViewProposal(now time.Time) (*Proposal, []*lane.Sealed) {
 	if held := c.viewProposal; held != nil && c.certificate == nil && c.permitsFetch(held, c.viewProposalView) && c.fetchBatches(now, held, held.Reporters) {

@@ -48,8 +48,8 @@ func TestViewTimeoutFollowsTheLastViewWithAProposal(t *testing.T) {
 	c := n.addNode(4, [][]*lane.Batch{nil}, Report{}).restoreCoordinator(&protocol.Actions{})
 	c.EnableVoting(n.now)
 	c.SubmitReport(n.now, Report{})
-	// View 0 has no proposal, which says nothing about the speed of the network.
-	for view, expectedTimeout := range []time.Duration{testViewTimeout, testViewTimeout * 5 / 4, testViewTimeout * 5 / 2, 3 * testViewTimeout} {
+	// View 0 has no proposal, which says nothing about the speed of the network. View 1 can have had a faulty leader.
+	for view, expectedTimeout := range []time.Duration{testViewTimeout, testViewTimeout * 5 / 4, testViewTimeout * 3 / 2, 3 * testViewTimeout, 3 * testViewTimeout} {
 		require.EqualValues(t, view, c.GetView())
 		require.Equal(t, expectedTimeout, c.voter.GetTimeout(c.GetView()), "view %d", view)
 		if view > 0 {
@@ -58,7 +58,7 @@ func TestViewTimeoutFollowsTheLastViewWithAProposal(t *testing.T) {
 		n.now = n.now.Add(expectedTimeout)
 		c.Tick(n.now)
 	}
-	require.Equal(t, 4*testViewTimeout, c.voter.MeasureView(n.now.Add(testViewTimeout), 3), "a view whose certificate follows its timeout")
+	require.Equal(t, 4*testViewTimeout, c.voter.MeasureView(n.now.Add(testViewTimeout), 4), "a view whose certificate follows its timeout")
 }
 
 // The statuses show a quorum throughout, and no leader is a member.

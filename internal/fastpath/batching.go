@@ -51,6 +51,7 @@ func (e *Engine) isSampleBehind() bool {
 
 // sealBatch seals the next batch of this validator's lane, if it has one and the batch interval has passed.
 func (e *Engine) sealBatch(now time.Time) {
+	e.repeatLeftOutBatches(now)
 	timing, tickCount := e.env.GetTiming(), e.tickCount
 	epoch := e.selectBatchEpoch(now)
 	laneIndex := slices.Index(epoch.batchers, e.config.Self)
@@ -77,11 +78,28 @@ func (e *Engine) sealBatch(now time.Time) {
 			return
 		}
 		batch := lane.Seal(epoch.rules.NetworkID, e.config.Keyring, header, payments)
+		epoch.ownPayments[batch.Hash] = payments
 		e.lanes.ownBudget.Charge(now, batch.Sealed)
 		e.lanes.packedTick, e.lanes.paymentBytes = tickCount, float64(len(batch.Encoded))/float64(max(len(payments), 1))
 		e.config.Actions.Messages = append(e.config.Actions.Messages, e.EncodeBatch(batch)...)
 		e.AddVerifiedBatch(batch)
 	})
+}
+
+// repeatLeftOutBatches gives the open epoch the payments of this validator's batches that the first proposal omits.
+// Their gateways notice only when they apply the checkpoint, and with stalled rounds that epoch has ended by then.
+func (e *Engine) repeatLeftOutBatches(now time.Time) {
+	closing, proposal := e.epochs[0], e.env.GetProposal()
+	if len(closing.ownPayments) == 0 || proposal == nil || !e.rounds.isStalled {
+		return
+	}
+	for _, eligible := range proposal.Eligible {
+		delete(closing.ownPayments, eligible.Hash)
+	}
+	for _, batch := range closing.GetBatches(slices.Index(closing.batchers, e.config.Self)) {
+		e.config.Batcher.RepeatPayments(now, e.config.Self, closing.ownPayments[batch.Hash])
+	}
+	clear(closing.ownPayments)
 }
 
 // canExtendChain reports whether this validator may add a batch to its lane of epoch. It is false whenever AddVerifiedBatch

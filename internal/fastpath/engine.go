@@ -16,6 +16,7 @@ import (
 
 	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/broadcast"
+	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
@@ -93,6 +94,8 @@ type Env struct {
 
 	IsFaulty   func(protocol.ValidatorIndex) bool
 	MarkFaulty func(protocol.ValidatorIndex)
+	// GetProposal is checkpoint.Coordinator.GetProposal.
+	GetProposal func() *checkpoint.Proposal
 	// GetLockTime is checkpoint.Coordinator.GetLockTime for the closing epoch.
 	GetLockTime func() time.Time
 	// CountMembersAt returns how many other members of the open epoch's sample have applied exactly checkpoint number.

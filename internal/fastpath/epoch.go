@@ -24,6 +24,8 @@ type Epoch struct {
 	openedAt time.Time
 	// endedAt is the last result of getOpenEpochEnd for a closing epoch.
 	endedAt time.Time
+	// ownPayments holds the payments of this validator's batches by hash, with their whole signatures, until repeatLeftOutBatches.
+	ownPayments map[protocol.Hash][]lane.Payment
 	// isBatching is true once this validator's batches have moved to this epoch.
 	isBatching bool
 }
@@ -33,6 +35,8 @@ type liveLane struct {
 	// budget is shared by both live epochs if they have the same batcher. A flooder cannot spend that of its successor.
 	budget    *lane.Budget
 	verifying []pendingCheck // oldest first
+	// received holds, by height, the first batch that has arrived beyond the chain.
+	received map[int]*lane.Sealed
 	// isEnded means that the batcher has signed two rivals in this chain, or is banned.
 	isEnded bool
 	// invalidBatch is the evidence for a ban of its batcher, or nil.
@@ -46,11 +50,12 @@ func (e *Engine) newEpoch(now time.Time, offset int) *Epoch {
 	members := e.config.Members
 	epoch := &Epoch{
 		number: e.env.GetHeader().Number + 1 + uint64(offset), batchers: e.env.GetHeader().Schedule.Batchers[offset], openedAt: now,
-		lanes: make([]liveLane, members.LaneCount),
+		lanes: make([]liveLane, members.LaneCount), ownPayments: map[protocol.Hash][]lane.Payment{},
 		rules: checkpoint.GetLaneRules(members, e.env.GetHeader(), offset),
 	}
 	for index := range epoch.lanes {
 		epoch.lanes[index].budget = epoch.rules.NewBudget(now.Add(-budgetSlack), ownBurstTime+budgetSlack)
+		epoch.lanes[index].received = map[int]*lane.Sealed{}
 		epoch.lanes[index].isEnded = e.isBeyondBoundary(epoch.number) || checkpoint.IsLaneClosed(&e.env.GetHeader().Schedule, offset, index)
 	}
 	return epoch
@@ -107,6 +112,9 @@ func (e *Engine) CompleteAdvance(now time.Time) {
 	}
 	// With stalled rounds, no vote needs the others to have opened the epoch before its batches arrive.
 	e.epochs[1].isBatching = e.rounds.isStalled
+	if e.rounds.isStalled && e.env.GetPermissions().CanVote {
+		e.env.DriveCheckpoint(now, e.isGracePeriodOver(now, e.voter.GetProgress()))
+	}
 }
 
 // GetNumber returns the number of the epoch and of its checkpoint.

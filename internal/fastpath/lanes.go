@@ -59,6 +59,13 @@ func (l *liveLane) acceptsHeight(height int) bool {
 	return !l.isEnded && height < len(l.chain.GetBatches())+maxHeightLead
 }
 
+// retainBatch keeps a batch for the checkpoint, in case the freeze precedes its verification.
+func (l *liveLane) retainBatch(sealed *lane.Sealed) {
+	if sealed.Height >= len(l.chain.GetBatches()) && l.acceptsHeight(sealed.Height) && l.received[sealed.Height] == nil {
+		l.received[sealed.Height] = sealed
+	}
+}
+
 // DeliverBatch verifies a batch that AuthorizeBatch has accepted, and then adds it to its chain.
 func (e *Engine) DeliverBatch(now time.Time, origin protocol.ValidatorIndex, topic broadcast.Topic, payload []byte) {
 	if sealed := e.parseBatch(topic, payload); sealed != nil {
@@ -109,10 +116,13 @@ func (e *Engine) measureVerificationDelay(now time.Time) (delay time.Duration) {
 // verifyBatch checks a batch from source in a job, and then adds it to its chain.
 func (e *Engine) verifyBatch(source protocol.ValidatorIndex, sealed *lane.Sealed) {
 	epoch := e.FindEpoch(sealed.Epoch)
-	if epoch == nil || sealed.Lane >= len(epoch.lanes) || e.voter.IsFrozen(epoch.number) {
+	if epoch == nil || sealed.Lane >= len(epoch.lanes) {
 		return
 	}
 	live := &epoch.lanes[sealed.Lane]
+	if live.retainBatch(sealed); e.voter.IsFrozen(epoch.number) {
+		return
+	}
 	key := e.computeCheckKey(sealed)
 	held, hasKey := live.chain.Find(sealed.Height), func(check pendingCheck) bool { return check.key == key }
 	if !live.acceptsHeight(sealed.Height) || slices.ContainsFunc(live.verifying, hasKey) ||
@@ -154,6 +164,7 @@ func (e *Engine) AddVerifiedBatch(batch *lane.Batch) {
 	}
 	for _, linked := range live.chain.Add(batch) {
 		e.lanes.unlogged = append(e.lanes.unlogged, linked)
+		delete(live.received, linked.Height)
 		e.voter.AddBatch(linked)
 		e.env.OnBatch(linked)
 		e.rounds.stall.batchTime = e.env.GetTime()
@@ -193,6 +204,10 @@ type closingLanes struct {
 func (c closingLanes) GetChain(laneIndex int) []*lane.Batch {
 	c.engine.logBatches()
 	return c.epoch.lanes[laneIndex].chain.GetBatches()
+}
+
+func (c closingLanes) FindReceivedBatch(laneIndex, height int) *lane.Sealed {
+	return c.epoch.lanes[laneIndex].received[height]
 }
 
 func (c closingLanes) GetInvalidBatches() (batches []*lane.Sealed) {

@@ -35,6 +35,7 @@ func (r *Replica) newFastPath(now time.Time, activity *payerchain.Activity) *fas
 		GetPermissions:    r.recovery.GetPermissions,
 		IsFaulty:          r.isFaulty,
 		MarkFaulty:        r.markFaulty,
+		GetProposal:       func() *checkpoint.Proposal { return r.coordinator.GetProposal() },
 		GetLockTime:       func() time.Time { return r.coordinator.GetLockTime() },
 		CountMembersAt:    r.countMembersAt,
 		AreLinksCongested: r.reads.AreLinksCongested,
