@@ -68,8 +68,7 @@ func (e *Engine) isGracePeriodOver(now time.Time, progress snow.Progress) bool {
 // getOpenEpochEnd returns the time at which the batchers have stopped to seal payments in the open epoch, or zero. With stalled rounds they
 // stop at the lock of the forming checkpoint, so that their last batches travel during its commit phase and its execution.
 func (e *Engine) getOpenEpochEnd() time.Time {
-	isVoidEpoch := e.epochs[1].number%voidEpochInterval == 0 && !e.epochs[0].endedAt.IsZero()
-	if !e.rounds.isStalled || e.detector.GetCondition() < peerhealth.RoundsFailing || isVoidEpoch {
+	if !e.rounds.isStalled || e.detector.GetCondition() < peerhealth.RoundsFailing {
 		return time.Time{}
 	}
 	return e.env.GetLockTime()

@@ -22,7 +22,7 @@ type Epoch struct {
 	batchers []protocol.ValidatorIndex
 	lanes    []liveLane
 	openedAt time.Time
-	// endedAt is the last result of getOpenEpochEnd for a closing epoch.
+	// endedAt is the last result of getOpenEpochEnd for a closing epoch. It is zero if that epoch waits for voids.
 	endedAt time.Time
 	// ownPayments holds the payments of this validator's batches by hash, with their whole signatures, until repeatLeftOutBatches.
 	ownPayments map[protocol.Hash][]lane.Payment
@@ -91,7 +91,9 @@ func (e *Engine) AdvanceEpoch(now time.Time, applyDelay time.Duration) {
 			e.gateway.ResetLane(laneIndex)
 		}
 	}
-	e.epochs[1].endedAt = e.getOpenEpochEnd()
+	if isVoidEpoch := e.epochs[1].number%voidEpochInterval == 0 && !e.epochs[0].endedAt.IsZero(); !isVoidEpoch {
+		e.epochs[1].endedAt = e.getOpenEpochEnd()
+	}
 	e.setEpochs(e.epochs[1], e.newEpoch(now, 1))
 	e.epochs[1].openedAt = now.Add(-applyDelay)
 	e.logBatches()
