@@ -245,7 +245,7 @@ func TestCopiesInAFaultyLaneCannotMakeABatcherPackARivalOfItsOwnEntry(t *testing
 	for range 100 {
 		f.AddEntry(1, rival, snow.Preferred)
 	}
-	if f.batcher.needsEntry(Target{Epoch: validatortest.OpenEpoch, Lane: 0}, rival) {
+	if f.batcher.needsEntry(Target{Epoch: validatortest.OpenEpoch, Lane: 0}, rival, false) {
 		t.Fatal("the batcher of lane 0 selects a rival of an entry in its own chain")
 	}
 }

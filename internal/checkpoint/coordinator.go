@@ -208,8 +208,9 @@ func (c *Coordinator) SubmitReport(now time.Time, report Report) {
 		return
 	}
 	c.skipAbsentLeader(now)
-	c.skipSuspectedLeaders(now)
 	c.ReplaceReport(report)
+	c.advanceState(now) // The first leader gets the report also if it is suspected.
+	c.skipSuspectedLeaders(now)
 	c.advanceState(now)
 }
 

@@ -1,7 +1,6 @@
 package fastpath
 
 import (
-	"cmp"
 	"time"
 
 	"voltra.dev/voltra/internal/checkpoint"
@@ -51,7 +50,8 @@ func (e *Engine) isGracePeriodOver(now time.Time, progress snow.Progress) bool {
 		return now.Sub(e.epochs[0].openedAt) >= stalledGracePeriod
 	}
 	if e.rounds.isStalled && progress.PendingEntryCount > 0 {
-		return now.Sub(cmp.Or(e.epochs[0].endedAt, e.epochs[1].openedAt)) >= stalledGracePeriod // Only checkpoints finalize payments, so they run back to back.
+		closing := e.epochs[0] // Only checkpoints finalize payments, so they run back to back.
+		return age >= stalledGracePeriod || !closing.awaitsVoids && !closing.endedAt.IsZero() && now.Sub(closing.endedAt) >= stalledGracePeriod
 	}
 	// Only a checkpoint settles a split vote. Honest batchers have left the closing epoch after half of the grace period.
 	isSplit := progress.HasSplitVote && progress.IsClosingDecided && progress.ClosingIdleTicks >= splitSettleTicks
@@ -72,6 +72,17 @@ func (e *Engine) getOpenEpochEnd() time.Time {
 		return time.Time{}
 	}
 	return e.env.GetLockTime()
+}
+
+// measureSealingPause returns for how long the batchers have stopped, until the batches that follow have arrived.
+func (e *Engine) measureSealingPause(now time.Time) time.Duration {
+	if endedAt := e.getOpenEpochEnd(); !endedAt.IsZero() {
+		return now.Sub(endedAt)
+	}
+	if endedAt, openedAt := e.epochs[0].endedAt, e.epochs[1].openedAt; !endedAt.IsZero() && now.Sub(openedAt) < settleTime {
+		return max(openedAt.Sub(endedAt), 0)
+	}
+	return 0
 }
 
 // getGracePeriod returns the grace period of a settled epoch.

@@ -77,3 +77,34 @@ func TestStalledEpochEndsAtTheLockOfThePreviousCheckpoint(t *testing.T) {
 		require.Equal(t, test.isEnded, f.isGracePeriodOver(f.Now.Add(stalledGracePeriod), snow.Progress{PendingEntryCount: 1}), name)
 	}
 }
+
+func TestBatcherRepeatsThePaymentsThatAStalledCheckpointOmits(t *testing.T) {
+	f := newFixture(t)
+	eligible, omitted := f.CreatePayment(1), f.CreatePayment(2)
+	sealPayment := func(candidate *lane.Payment) {
+		f.forwardPayment(candidate)
+		f.sealBatch(f.Now)
+		f.RunJobs()
+	}
+	sealPayment(eligible)
+	sealPayment(omitted)
+	f.AdvanceEpoch(f.Now, 0)
+	f.epochs[1].number = f.epochs[0].number + 1
+	f.rounds.isStalled, f.proposal = true, &checkpoint.Proposal{}
+	f.proposal.Eligible = []checkpoint.EligibleBatch{{ChainHeader: checkpoint.ChainHeader{Hash: f.epochs[0].GetBatches(0)[0].Hash}}}
+	sealPayment(eligible)
+	sealPayment(omitted)
+	require.Len(t, f.Voter.ListEntries(nil, eligible), 1)
+	require.Len(t, f.Voter.ListEntries(nil, omitted), 2)
+	require.True(t, f.epochs[1].GetBatches(0)[0].VerifySignatures())
+}
+
+func TestFrozenEpochRetainsALateBatchOutsideItsChain(t *testing.T) {
+	f := newFixture(t)
+	f.Voter.Freeze()
+	batch := lane.Seal(f.Members.NetworkID, f.Keyrings[1], f.epochs[0].GetNextHeader(1), []lane.Payment{*f.CreatePayment(1)})
+	f.DeliverBatch(f.Now, 1, GetBatchTopic(&batch.Header), batch.Encoded)
+	f.RunJobs()
+	require.Empty(t, f.GetClosingLanes().GetChain(1))
+	require.Equal(t, batch.Hash, f.GetClosingLanes().FindReceivedBatch(1, 0).Hash)
+}

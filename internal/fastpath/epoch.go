@@ -22,8 +22,10 @@ type Epoch struct {
 	batchers []protocol.ValidatorIndex
 	lanes    []liveLane
 	openedAt time.Time
-	// endedAt is the last result of getOpenEpochEnd for a closing epoch. It is zero if that epoch waits for voids.
+	// endedAt is the last result of getOpenEpochEnd for a closing epoch.
 	endedAt time.Time
+	// awaitsVoids means that the stalledGracePeriod of a closing epoch starts with the opening of the next one, and not at endedAt.
+	awaitsVoids bool
 	// ownPayments holds the payments of this validator's batches by hash, with their whole signatures, until repeatLeftOutBatches.
 	ownPayments map[protocol.Hash][]lane.Payment
 	// isBatching is true once this validator's batches have moved to this epoch.
@@ -91,9 +93,8 @@ func (e *Engine) AdvanceEpoch(now time.Time, applyDelay time.Duration) {
 			e.gateway.ResetLane(laneIndex)
 		}
 	}
-	if isVoidEpoch := e.epochs[1].number%voidEpochInterval == 0 && !e.epochs[0].endedAt.IsZero(); !isVoidEpoch {
-		e.epochs[1].endedAt = e.getOpenEpochEnd()
-	}
+	e.epochs[1].endedAt = e.getOpenEpochEnd()
+	e.epochs[1].awaitsVoids = e.epochs[1].number%voidEpochInterval == 0 && !e.epochs[0].endedAt.IsZero()
 	e.setEpochs(e.epochs[1], e.newEpoch(now, 1))
 	e.epochs[1].openedAt = now.Add(-applyDelay)
 	e.logBatches()

@@ -8,6 +8,7 @@ import (
 	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/broadcast"
+	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
@@ -29,6 +30,7 @@ type fixture struct {
 	// memberLag is the number of checkpoints by which all other validators are behind.
 	memberLag uint64
 	lockTime  time.Time
+	proposal  *checkpoint.Proposal
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -55,6 +57,7 @@ func newFixture(t *testing.T) *fixture {
 		GetPermissions:     func() recovery.Permissions { return recovery.Permissions{CanVote: true} },
 		IsFaulty:           func(peer protocol.ValidatorIndex) bool { return f.isFaulty[peer] },
 		MarkFaulty:         func(peer protocol.ValidatorIndex) { f.isFaulty[peer] = true },
+		GetProposal:        func() *checkpoint.Proposal { return f.proposal },
 		GetLockTime:        func() time.Time { return f.lockTime },
 		CountMembersAt: func(number uint64) int {
 			if number+f.memberLag == header.Number {

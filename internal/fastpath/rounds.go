@@ -131,7 +131,7 @@ func (e *Engine) runRound(now time.Time) {
 	e.sendStatus(now)
 	e.relayBatches(now)
 	e.config.Attestor.Tick(now)
-	e.gateway.SetVerificationDelay(e.measureVerificationDelay(now))
+	e.gateway.SetVerificationDelay(e.measureVerificationDelay(now) + e.measureSealingPause(now))
 	e.gateway.Tick(now, rounds.isStalled)
 }
 

@@ -93,7 +93,8 @@ func (g *Gateway) RecordImpairment(now time.Time, laneIndex int) {
 	g.router.avoidLane(laneIndex, now.Add(impairedTime))
 }
 
-// SetVerificationDelay tells the gateway for how long the oldest received batch has waited for its verification.
+// SetVerificationDelay tells the gateway for how long the oldest received batch has waited for its verification,
+// plus the time for which all batchers have paused.
 // The gateway sees every entry that much later, which is no fault of a lane.
 func (g *Gateway) SetVerificationDelay(delay time.Duration) { g.router.verificationDelay = delay }
 

@@ -227,6 +227,7 @@ func (v *Voter) stepConflict(coin *coinState) (isOpen bool) {
 // Freeze turns each remaining preference of the closing epoch into a vote if R2 allows, and then
 // stops every rise in that epoch except by adoption (R7).
 func (v *Voter) Freeze() {
+	v.resumeEntries() // No round need precede the freeze.
 	epoch := v.epochs[0]
 	for _, coin := range v.conflicts {
 		supported := v.findSupported(coin)
