@@ -132,6 +132,10 @@ func (c *Collection) isRetryDue(now time.Time) bool {
 
 func (c *Collection) startRetry(now time.Time) {
 	c.requestedAt, c.retryCount, c.hasNewAnswer = now, c.retryCount+1, true
+	c.selectAll()
+}
+
+func (c *Collection) selectAll() {
 	positions, received := make([]int, len(c.order)), make([]receivedOutcome, len(c.order))
 	for position, attestor := range c.order {
 		positions[position], received[position].attestor = position, attestor

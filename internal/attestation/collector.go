@@ -1,6 +1,7 @@
 package attestation
 
 import (
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/lane"
@@ -110,6 +111,21 @@ func (c *Collector) FlushRequests() { c.entryRequests.sendRequests(c.config.Acti
 func (c *Collector) RenewRequest(now time.Time, attested *Collection, candidate *lane.Payment) {
 	attested.requestedAt, attested.namedEntry = now, EntryLocation{}
 	c.sendFieldsRequest(candidate, attested.listMissing())
+}
+
+// WidenRequest asks the attestors that the first request has omitted.
+func (c *Collector) WidenRequest(attested *Collection, candidate *lane.Payment) {
+	if len(attested.positions) == len(attested.order) {
+		return
+	}
+	var omitted []protocol.ValidatorIndex
+	for position, attestor := range attested.order {
+		if _, isAsked := slices.BinarySearch(attested.positions, position); !isAsked {
+			omitted = append(omitted, attestor)
+		}
+	}
+	attested.selectAll()
+	c.config.Actions.SendAfterSync(EncodeRequest(candidate), omitted...)
 }
 
 // RequestAfterOutcome is called in each tick once the outcome is known. It makes the first request, or a retry that is due.

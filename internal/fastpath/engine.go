@@ -46,6 +46,7 @@ type Gateway interface {
 	RecordImpairment(now time.Time, laneIndex int)
 	RecordPacedTick(now time.Time)
 	RecordRoundTimeout()
+	RecordOutage(now time.Time, isOutage bool)
 	IsLaneIdle(laneIndex int) bool
 	HasQueuedPayments() bool
 	Tick(now time.Time, isStalled bool)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"voltra.dev/voltra/internal/peerhealth"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 )
@@ -132,6 +133,7 @@ func (e *Engine) runRound(now time.Time) {
 	e.relayBatches(now)
 	e.config.Attestor.Tick(now)
 	e.gateway.SetVerificationDelay(e.measureVerificationDelay(now) + e.measureSealingPause(now))
+	e.gateway.RecordOutage(now, e.detector.GetCondition() == peerhealth.RoundsFailing)
 	e.gateway.Tick(now, rounds.isStalled)
 }
 

@@ -50,6 +50,9 @@ type Config struct {
 
 // Gateway tracks the payments that terminals have submitted to this validator.
 type Gateway struct {
+	// outageStartedAt is zero without an outage.
+	outageStartedAt time.Time
+
 	unconfirmedVoids []unconfirmedVoid
 
 	config    Config
