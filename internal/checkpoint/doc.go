@@ -16,11 +16,15 @@
 // # View timeouts
 //
 // The timeout starts at 1.5 s, and grows by a quarter of that with each view. A view also gets twice the duration of
-// the last view with a valid proposal, up to 4.5 s, so that a slow network fails no views in a row (agreement/voter.go).
+// the last certified view, up to 4.5 s, so that a slow network does not fail a view in each epoch. From the second view
+// that fails with a valid proposal, the duration of that view counts too (agreement/voter.go).
 // Validators reset a long timeout when a quorum returns, and those with lost votes when any validator returns.
 //
-// A view ends at once if its leader is suspected (absence.go). In an outage, a validator waits half as long for a
-// proposal, and skips the first leader if the last proposal has a report of the second leader and none of the first.
+// The first three views also end if their proposal, lock or certificate is late. That step timeout is twice the longest
+// step of the previous checkpoint, at least 375 ms, and grows by half with each view (step_timeout.go). They end at once
+// if their leader is suspected or has sent an invalid payload (absence.go). In an outage, a validator waits half as long
+// for a proposal, and skips the first leader if the last proposal has a report of the second leader and none of the
+// first.
 //
 // # Replacement of batchers
 //

@@ -222,7 +222,7 @@ func (c *Coordinator) awaitHigherLock(now time.Time, lead *leadership) bool {
 	elapsed, timeout := now.Sub(lead.viewChangeTime), c.voter.GetTimeout(lead.view)
 	if len(claimants) == 0 || elapsed >= timeout/3 {
 		// A lock is unlikely without a known proposal. If a faulty leader has hidden one, it costs only the scheduled views.
-		isLockUnlikely := c.proposedViewCount == 0 && lead.view < scheduledLeaderCount && c.config.Sample.IsOutage()
+		isLockUnlikely := c.proposedViewCount == 0 && lead.view < scheduledLeaderCount
 		return !isLockUnlikely && elapsed < timeout/16 && lead.collectors[agreement.PhaseViewChange].CountVotes() < len(c.config.Members.Validators)
 	}
 	if len(c.isVerifying) == 0 && lead.lockFetch.beginAttempt(now, c.retryInterval/2) > 0 {

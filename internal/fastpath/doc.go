@@ -60,6 +60,7 @@
 //     has a batch that at most half of the sample has received.
 //   - In the condition RoundsFailing, batchers stop at the lock of the forming checkpoint, so the next freeze can follow
 //     its application at once. One epoch in four keeps a grace period of 200 ms, for voids without a proof.
+//   - With stalled rounds, a batcher packs again the payments of its batches that the proposal omits (batching.go).
 //   - If no batch arrives for about 550 ms while payments wait or nearly all batchers are suspected, the grace period
 //     ends at once, until new batchers seal.
 //
