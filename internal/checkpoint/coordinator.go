@@ -123,6 +123,9 @@ type Coordinator struct {
 	// repeatedBytes counts the reports and votes that leaders have asked for again.
 	repeatedBytes *peerbudget.Budget
 
+	// earlyReports holds KindReport messages of the next epoch.
+	earlyReports map[protocol.ValidatorIndex][]byte
+
 	holdings    holdings
 	pool        reportPool
 	review      reviewState
@@ -138,7 +141,7 @@ func NewCoordinator(config Config) *Coordinator {
 		// A leader needs longer to receive more votes: 100 ms for a few validators, 300 ms for 2,000.
 		retryInterval:  min(100*time.Millisecond+time.Duration(members.CountBudgetedValidators())*100*time.Microsecond, config.ViewTimeout/4),
 		isEnvelopeSeen: map[uint32]bool{}, isFaulty: map[protocol.ValidatorIndex]bool{}, isVerifying: map[verification]bool{},
-		repeatedBytes: peerbudget.New(repeatedLimits),
+		repeatedBytes: peerbudget.New(repeatedLimits), earlyReports: map[protocol.ValidatorIndex][]byte{},
 		review:        reviewState{isBatchValid: map[protocol.Hash]bool{}},
 		holdings:      holdings{fetched: map[protocol.Hash]*lane.Sealed{}, isLogged: map[protocol.Hash]bool{}, isChecked: map[*lane.Sealed]bool{}},
 	}
@@ -248,6 +251,9 @@ func (c *Coordinator) Close() { c.isClosed = true }
 func (c *Coordinator) HandleMessage(now time.Time, from protocol.ValidatorIndex, message []byte) {
 	reader := wire.NewReader(message)
 	kind, epoch := wire.Kind(reader.ReadUint8()), reader.ReadUvarint()
+	if epoch == c.epoch+1 && kind == KindReport {
+		c.holdEarlyReport(from, message)
+	}
 	isForPreviousBundle := epoch == c.epoch-1 && (kind == KindProposalRequest || kind == KindEligibleRequest)
 	if (epoch != c.epoch && !isForPreviousBundle) || int(from) >= len(c.config.Members.Validators) || c.isFaulty[from] {
 		return
