@@ -24,3 +24,21 @@ That review advised keeping the change. It was reverted, because an entry that c
 
 **Tests.** `TestFaultyLeaderChargesNoExpiredPaymentAfterAnOutage` and `TestFalseLockChargesNoExpiredPaymentAfterAnOutage` are expected to fail, for the first two rows. The third follows from the rules and has no test.
 `TestRunningSurvivorKeepsAnExpiredFinalPaymentAfterRollbacks` fails with a91e65f.
+
+## No rule closes it and keeps a survivor's payment
+
+Take 5 validators, of which S is the batcher of entry X, and two runs. In both, all five stop before X expires and restart after it.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Before the stop | All decide X, and a terminal gets `final` | Nobody has packed X |
+| Disks at the restart | S has its own. The other four have images from just before X, which they cannot detect | All are intact, and those of the four equal these images |
+| S | Is honest, and reports its lock | Is faulty. It signs the same batch now, and sends what it sends in run 1 |
+
+S can do that, because statuses have no signatures: its disk in run 1 holds nothing about X that needs another validator's key.
+So the four have the same disks, clocks and messages in both runs, and any rule gives the same checkpoint. If that omits X, run 1 loses a final payment of a running survivor.
+If it has X, run 2 is KB330. If none forms, one liar stops the network in run 2. Only signed votes, or a [fencing register](../../docs/restarts.md#fencing) that excludes run 1, tell the runs apart.
+
+**A rule for networks without undetected rollbacks, not built.** A validator by whose clock a provisional entry has expired would accept it only if over f reports of the proposal vote for it, so that an honest validator had it in time.
+It excludes nothing that R8 keeps: the checkpoint waits for more reports instead. An entry without an honest vote is excludable once `exclude` honest validators report, and with fewer the quorum needs the liars anyway.
+The rule gives up run 1, so it needs a genesis that requires the register of every validator.
