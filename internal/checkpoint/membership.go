@@ -41,6 +41,9 @@ func ApplyOperations(state ledger.Ledger, operations [][]byte) *governance.State
 	return state.GetGovernance().ApplyCheckpoint(governance.Checkpoint{Number: previous.Number + 1, PreviousPaymentCount: int(previous.PaymentCount), Operations: operations})
 }
 
+// DisableVoting ends the reports, votes and proposals, because a later checkpoint is known to be certified (R20).
+func (c *Coordinator) DisableVoting() { c.isVoting, c.leaderships = false, nil }
+
 func (c *Coordinator) selectOperations() [][]byte {
 	if c.config.SelectOperations == nil {
 		return nil

@@ -43,7 +43,7 @@ func (n *node) openArchive(accounts *ledger.GenesisAccounts) (closeArchive func(
 	n.health.archive.Store(opened)
 	n.server.SetArchive(opened, "")
 	go func() {
-		if err := changefile.ExtendHistory(n.Membership, directory, newChangeSaver(n.options.Config)); err != nil {
+		if err := changefile.ImportHistory(n.Membership, directory, newChangeSaver(n.options.Config)); err != nil {
 			n.logger.Error("the archive's changes of the membership are unusable", "error", err)
 		}
 		_ = opened.Open() // The archive logs its error, and keeps it for the diagnosis.

@@ -53,6 +53,7 @@ func (r *Replica) endVoting(now time.Time) {
 	}
 	r.gateway.ExpireRequests(now)
 	r.recovery.StopVoting()
+	r.coordinator.DisableVoting()
 }
 
 // handleBoundaryCertificate takes a verified certificate that is durable in Config.Membership. The replica

@@ -10,7 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"voltra.dev/voltra/internal/atomicfile"
+	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/internal/storage/disk"
 )
 
@@ -55,6 +57,17 @@ func ExtendHistory(history *membership.History, parent string, acceptChange func
 			return fmt.Errorf("%s is no change of network %s: %w", getPath(parent, latest.Number+1), latest.NetworkID, err)
 		}
 	}
+}
+
+// ImportHistory is ExtendHistory for files that another program has written. It verifies each change before saveChange gets it (R20).
+func ImportHistory(history *membership.History, parent string, saveChange func(*membership.Change) error) error {
+	return ExtendHistory(history, parent, func(change *membership.Change) error {
+		previous := history.GetLatest()
+		if err := receipt.VerifyChange(previous, keyring.New([32]byte{}, previous.GetPublicKeys()), change); err != nil {
+			return err
+		}
+		return saveChange(change)
+	})
 }
 
 // SaveHistory stores the changes of history that have no file below parent.

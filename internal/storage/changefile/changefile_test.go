@@ -1,0 +1,28 @@
+package changefile
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/storage/storagetest"
+)
+
+func TestImportRejectsAnUncertifiedChange(t *testing.T) {
+	chain := storagetest.NewChain(t, storagetest.Options{ValidatorCount: 6, WalletCount: 40, PaymentCount: 1}, 0)
+	chain.RemoveValidator(t)
+	genuine, directory, history := chain.Membership.ListChanges()[1], t.TempDir(), membership.NewHistory(chain.Genesis)
+	forged := *genuine
+	forged.Configuration = new(*genuine.Configuration)
+	forged.Configuration.Parameters.Quorum = 1
+	savedCount := 0
+	countChange := func(*membership.Change) error { savedCount++; return nil }
+
+	require.NoError(t, SaveChange(directory, &forged))
+	require.Error(t, ImportHistory(history, directory, countChange))
+	require.NoError(t, SaveChange(directory, genuine))
+	require.NoError(t, ImportHistory(history, directory, countChange))
+	require.Equal(t, 1, savedCount)
+	require.Equal(t, genuine.Configuration, history.GetLatest())
+}
