@@ -36,6 +36,8 @@ All are from the simulator, with continental delays, 1,472-byte datagrams and no
 | The supervisor, without a change of validators | 20 and 140 validators with liars, 7 with random faults: p99 | 321, 413, 804 ms | 321, 412, 804 ms |
 
 Before the first two changes, a run from 5 to 140 to 110 validators with a fifth lying and 10% double spends had no violation, with a p99 of 2.1 s. So had 198 seeds with up to 10 members and two or three random faults at each boundary.
+At peak load a drain fails. With `--reduced` (2,000 validators, processor costs, 15,000 payments/s, no faults, one seed), the new key voted 79 s after its admission. Then about 97,000 payments took over 2 s and 223 timed out, and the worst 10 s had a p99 of 13.2 s.
+Replacements had at first been exempt from the wait for a low load, so any seat could cause that. They now wait too, which delays the revocation of a leaked key.
 A devnet that 583932b had written admitted a sixth validator, in one manual run.
 
 ## Open

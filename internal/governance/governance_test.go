@@ -196,3 +196,14 @@ func TestMotionsAndAbsentCandidatesExpire(t *testing.T) {
 	c.applyOperations()
 	require.Zero(t, len(c.Motions)+len(c.Candidates))
 }
+
+func TestKeyReplacementInASampledNetworkWaitsForALowLoad(t *testing.T) {
+	c := newChain(t, 130)
+	c.Candidates = []governance.Candidate{{Validator: c.newDescriptor(0).Validator, ReadySince: 1}}
+	c.Candidates[0].PeerID, c.paymentCount = 130, 30_000
+	c.applyOperations()
+	require.Nil(t, c.Pending)
+	c.paymentCount = 0
+	c.applyOperations()
+	require.NotNil(t, c.Pending)
+}

@@ -18,7 +18,7 @@ const (
 	// MinValidatorCount is the least size that tolerates a faulty validator. A removal that would go below it waits for a newcomer.
 	MinValidatorCount = 5
 
-	// With partial samples, a change of size waits for a checkpoint with fewer than lowLoadPaymentCount payments, but for at most maxLowLoadWaitEpochs.
+	// With partial samples, a change waits for a checkpoint with fewer than lowLoadPaymentCount payments, but for at most maxLowLoadWaitEpochs.
 	lowLoadPaymentCount, maxLowLoadWaitEpochs = 6000, 43_200
 )
 
@@ -64,12 +64,12 @@ func (s *State) selectValidators(checkpoint Checkpoint) []membership.Validator {
 		return nil
 	}
 	validators := s.ListPeers()[:len(s.Seats)]
-	canResize := func(requestedAt uint64) bool {
+	canDrain := func(requestedAt uint64) bool {
 		return s.Current.Parameters.IsSampleComplete() || checkpoint.PreviousPaymentCount < lowLoadPaymentCount || requestedAt+maxLowLoadWaitEpochs <= checkpoint.Number
 	}
 	maxAddedCount, maxRemovedCount := GetChurnLimits(len(s.Seats))
 	addedCount, removedCount := 0, 0
-	for _, candidate := range ready {
+	for _, candidate := range slices.DeleteFunc(ready, func(candidate Candidate) bool { return !canDrain(candidate.ReadySince) }) {
 		index := slices.IndexFunc(s.Seats, func(seat Seat) bool { return seat.SeatID == candidate.SeatID })
 		canRemove := removedCount < maxRemovedCount
 		if index < 0 && canRemove && len(leavingIndexes) > 0 {
@@ -78,7 +78,7 @@ func (s *State) selectValidators(checkpoint Checkpoint) []membership.Validator {
 		switch {
 		case index >= 0 && canRemove:
 			validators[index], removedCount = candidate.Validator, removedCount+1
-		case index < 0 && len(validators) < params.MaxTabulatedCount && canResize(candidate.ReadySince):
+		case index < 0 && len(validators) < params.MaxTabulatedCount:
 			validators = append(validators, candidate.Validator)
 		default:
 			continue
@@ -88,7 +88,7 @@ func (s *State) selectValidators(checkpoint Checkpoint) []membership.Validator {
 		}
 	}
 	leavingIndexes = slices.DeleteFunc(leavingIndexes, func(index int) bool {
-		return len(validators) > params.MaxTabulatedCount || !canResize(s.Seats[index].LeavingSince)
+		return len(validators) > params.MaxTabulatedCount || !canDrain(s.Seats[index].LeavingSince)
 	})
 	leavingIndexes = leavingIndexes[:min(len(leavingIndexes), maxRemovedCount-removedCount, max(0, len(validators)-MinValidatorCount))]
 	if addedCount+len(leavingIndexes) == 0 {
