@@ -9,10 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -21,6 +18,7 @@ import (
 	"voltra.dev/voltra/internal/atomicfile"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/parallel"
 	"voltra.dev/voltra/payment"
 )
 
@@ -107,13 +105,13 @@ func loadOrBuildCache(path string, accounts genesis.Accounts, genesisPath string
 
 func buildTables(accounts genesis.Accounts, genesisPath string, progress io.Writer) (ledger.GenesisTables, error) {
 	if accounts.AreTestWallets() {
-		return ledger.BuildGenesisTables(deriveTestWalletKeys(accounts.Count, progress), nil, runInParallel)
+		return ledger.BuildGenesisTables(deriveTestWalletKeys(accounts.Count, progress), nil, parallel.RunTasks)
 	}
 	keys, balances, err := readAccountsFile(GetPath(accounts, genesisPath), accounts)
 	if err != nil {
 		return ledger.GenesisTables{}, err
 	}
-	return ledger.BuildGenesisTables(keys, balances, runInParallel)
+	return ledger.BuildGenesisTables(keys, balances, parallel.RunTasks)
 }
 
 func deriveTestWalletKeys(count int, progress io.Writer) []payment.Address {
@@ -125,24 +123,10 @@ func deriveTestWalletKeys(count int, progress io.Writer) []payment.Address {
 		progressbar.OptionSetDescription("Deriving test wallet keys"), progressbar.OptionThrottle(250*time.Millisecond),
 		progressbar.OptionOnCompletion(func() { _, _ = fmt.Fprintln(progress) }))
 	keys := make([]payment.Address, count)
-	runInParallel((count+keysPerTask-1)/keysPerTask, func(task int) {
+	parallel.RunTasks((count+keysPerTask-1)/keysPerTask, func(task int) {
 		first, end := task*keysPerTask, min((task+1)*keysPerTask, count)
 		ledger.DeriveTestWalletKeys(first, keys[first:end])
 		_ = bar.Add(end - first) // A failure to print progress does not affect the keys.
 	})
 	return keys
-}
-
-// runInParallel implements ledger.TaskRunner with one goroutine for each processor.
-func runInParallel(taskCount int, run func(task int)) {
-	var startedCount atomic.Int64
-	var workers sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), taskCount) {
-		workers.Go(func() {
-			for task := int(startedCount.Add(1)) - 1; task < taskCount; task = int(startedCount.Add(1)) - 1 {
-				run(task)
-			}
-		})
-	}
-	workers.Wait()
 }

@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/csvfile"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/parallel"
 	"voltra.dev/voltra/payment"
 )
 
@@ -66,7 +67,7 @@ func ReadBalances(input io.ReadSeeker) (*BalancesFile, error) {
 	if err != nil || totalSupply == 0 {
 		return nil, cmp.Or(err, errors.New("no account has a positive balance, and the total supply can never grow"))
 	}
-	_, err = ledger.BuildGenesisTables(file.Keys, file.Balances, runInParallel)
+	_, err = ledger.BuildGenesisTables(file.Keys, file.Balances, parallel.RunTasks)
 	if duplicate, isDuplicate := errors.AsType[*ledger.DuplicateKeyError](err); isDuplicate {
 		err = fmt.Errorf("line %d: address %s is also on line %d; merge the two rows or remove one",
 			lines[duplicate.SecondIndex], file.Keys[duplicate.SecondIndex], lines[duplicate.FirstIndex])

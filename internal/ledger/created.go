@@ -149,12 +149,13 @@ func (c *createdKeys) restoreChunk(chunk int, encoded []byte, expected protocol.
 	} else {
 		c.getChunk(chunk).Store(newMappedChunk(encoded, mapping))
 	}
-	c.index.insertSlots(computeKeySlots(first, keys))
+	c.index.stageSlots(computeKeySlots(first, keys))
 	return true
 }
 
 // finishRestore follows restoreChunk for all of count keys.
-func (c *createdKeys) finishRestore(count int) {
+func (c *createdKeys) finishRestore(count int, runTasks TaskRunner) {
+	c.index.indexStagedSlots(runTasks)
 	c.hashLevels(chunkLevelCount, levelCount, 0, count)
 	c.count, c.root = count, c.computeRoot(count)
 }

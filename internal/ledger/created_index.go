@@ -26,9 +26,9 @@ const (
 // step, so an insertion moves about 4.5 slots at any key count. See journal/state-growth.md.
 type keyIndex struct {
 	shards atomic.Pointer[[shardCount]keyShard] // nil while the index is empty
-	// mutex serializes the writers, of which only a restore has several.
+	// mutex serializes stageSlots.
 	mutex sync.Mutex
-	// expectedCount is the key count for which the first insertion sizes the shards.
+	// expectedCount is the key count for which stageSlots sizes the shards.
 	expectedCount int
 }
 
@@ -106,16 +106,13 @@ func (x *keyIndex) allocateShards(keyCount int) {
 	shards := new([shardCount]keyShard)
 	for index := range shards {
 		table := newSlotTable(index, keyCount/shardCount)
-		clear(table) // A page that is read before it is written faults twice.
 		shards[index].table.Store(&table)
 	}
 	x.shards.Store(shards)
 }
 
 func (x *keyIndex) insertSlots(slots []uint64) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.allocateShards(max(len(slots), x.expectedCount))
+	x.allocateShards(len(slots))
 	shards := x.shards.Load()
 	for block := range slices.Chunk(slots, insertBlockSize) {
 		var loaded uint64
@@ -143,6 +140,44 @@ func (s *keyShard) insertSlot(slot uint64) {
 		table = grown
 	}
 	atomic.StoreUint64(table.findFreeSlot(slot), slot)
+}
+
+// stageSlots appends slots to the tables of their shards, in an index that has no reader yet. It is safe for concurrent use.
+// indexStagedSlots then works on one table at a time, which stays in the cache.
+func (x *keyIndex) stageSlots(slots []uint64) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.allocateShards(x.expectedCount)
+	shards := x.shards.Load()
+	for _, slot := range slots {
+		shard := &shards[getShardIndex(slot)]
+		table := shard.table.Load()
+		if shard.count++; 5*shard.count > 4*len(*table) {
+			grown := newSlotTable(getShardIndex(slot), shard.count)
+			copy(grown, *table)
+			*table = grown
+		}
+		(*table)[shard.count-1] = slot
+	}
+}
+
+func (x *keyIndex) indexStagedSlots(runTasks TaskRunner) {
+	const shardsPerTask = 64
+	shards := x.shards.Load()
+	if shards == nil {
+		return
+	}
+	runTasks(shardCount/shardsPerTask, func(task int) {
+		var staged []uint64
+		for index := task * shardsPerTask; index < (task+1)*shardsPerTask; index++ {
+			table := *shards[index].table.Load()
+			staged = append(staged[:0], table[:shards[index].count]...)
+			clear(table)
+			for _, slot := range staged {
+				*table.findFreeSlot(slot) = slot
+			}
+		}
+	})
 }
 
 func (x *keyIndex) copyFrom(source *keyIndex) {

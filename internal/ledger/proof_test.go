@@ -39,7 +39,7 @@ func TestCertifiedSnapshotIsProvableDuringTheNextCheckpoint(t *testing.T) {
 		certified = committed
 		assertProofs(t, state, certified, keyCount)
 	}
-	for _, number := range []uint64{state.GetHeader().Number - undoCount - 1, state.GetHeader().Number + 1} {
+	for _, number := range []uint64{state.GetHeader().Number - UndoCount - 1, state.GetHeader().Number + 1} {
 		header, _ := state.ProveAccount(new(deriveKey(1)), number)
 		require.Nil(t, header, "header of snapshot %d", number)
 	}
@@ -50,7 +50,7 @@ func BenchmarkProveAccount(b *testing.B) {
 	for _, accountCount := range []int{1e6, 40e6} {
 		b.Run(fmt.Sprintf("accounts=%d", accountCount), func(b *testing.B) {
 			state, random := newBenchmarkFixture(accountCount).state, rand.New(rand.NewPCG(1, 1))
-			for range undoCount {
+			for range UndoCount {
 				applyPayments(state, drawPayments(random, state, 30000, accountCount)...)
 			}
 			for index := 0; index < accountCount; index += keysPerChunk {

@@ -12,6 +12,8 @@ import (
 // Restorer rebuilds a State from an image whose chunks come from untrusted sources.
 type Restorer struct {
 	*Manifest
+	// RunTasks runs the work of Finish, by default sequentially.
+	RunTasks      TaskRunner
 	genesisSupply uint64
 	chunks        []chunkProgress
 	// getState allocates on first use, by when the caller has authenticated the account count.
@@ -34,7 +36,7 @@ func NewRestorer(g *genesis.Genesis, opening *GenesisAccounts, manifest []byte) 
 		return nil, err
 	}
 	return &Restorer{
-		Manifest: decoded, genesisSupply: g.Accounts.TotalSupply, chunks: make([]chunkProgress, decoded.CountChunks()),
+		Manifest: decoded, RunTasks: runSequentially, genesisSupply: g.Accounts.TotalSupply, chunks: make([]chunkProgress, decoded.CountChunks()),
 		governanceChunks: make([][]byte, decoded.header.GovernanceChunkCount),
 		getState: sync.OnceValue(func() *State {
 			s := newEmptyState(g, opening, decoded.header.AccountCount)
@@ -102,7 +104,7 @@ func (r *Restorer) Finish() (*State, error) {
 	}
 	s := r.getState()
 	s.accounts.setChunkHashes(r.getAccountHashes())
-	s.created.finishRestore(int(r.header.AccountCount - r.openingCount))
+	s.created.finishRestore(int(r.header.AccountCount-r.openingCount), r.RunTasks)
 	s.settled.finishRestore()
 	if err := s.restoreGovernance(r.header.NetworkID, r.governanceChunks); err != nil {
 		return nil, err

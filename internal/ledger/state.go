@@ -31,6 +31,9 @@ type State struct {
 	header  atomic.Pointer[Header]
 	created createdKeys
 	memory  executionMemory // only Prepare uses it
+	// hasStaleHashes holds from AssumeAccountsRoot until RehashAccounts.
+	hasStaleHashes bool
+	assumedRoot    *protocol.Hash
 
 	governance atomic.Pointer[governanceSnapshot]
 
@@ -71,11 +74,7 @@ func NewState(g *genesis.Genesis, opening *GenesisAccounts) *State {
 		s.setAccount(index, Account{Balance: balance})
 		header.TotalSupply += balance
 	}
-	chunkHashes := make([]protocol.Hash, s.accounts.countChunks())
-	for chunk := range chunkHashes {
-		chunkHashes[chunk] = s.accounts.hashChunk(chunk)
-	}
-	s.accounts.setChunkHashes(chunkHashes)
+	s.accounts.hashAllChunks(runSequentially)
 	header.AccountsRoot = s.computeAccountsRoot()
 	s.header.Store(header)
 	return s
@@ -157,8 +156,7 @@ func (s *State) Prepare(input Input) *Transition {
 	for _, list := range header.Schedule.getLists() {
 		*list = append([]protocol.ValidatorIndex(nil), *list...)
 	}
-	s.updateTrees(previous, &result)
-	header.AccountsRoot = s.computeAccountsRoot()
+	header.AccountsRoot = s.prepareAccountsRoot(previous, &result)
 	settled := s.settleRequests(result.applied)
 	header.SettledRoot, header.SettledCount = settled.hashNewRecords()
 	if previous.IsVersion2() || input.UpgradesHeader || header.SettledCount > 0 {

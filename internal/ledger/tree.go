@@ -114,6 +114,12 @@ func (t *pageTree) hashChunk(chunk int) protocol.Hash {
 	return t.levels[chunkLevelCount-1].getPage(chunk).computeHash()
 }
 
+func (t *pageTree) hashAllChunks(runTasks TaskRunner) {
+	hashes := make([]protocol.Hash, t.countChunks())
+	runTasks(len(hashes), func(chunk int) { hashes[chunk] = t.hashChunk(chunk) })
+	t.setChunkHashes(hashes)
+}
+
 // setChunkHashes fills the levels above the chunks.
 func (t *pageTree) setChunkHashes(hashes []protocol.Hash) {
 	indexes := make([]uint32, len(hashes))

@@ -9,8 +9,8 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// undoCount covers the newest certified snapshot, which is one before the committed one, during the next Prepare.
-const undoCount = 2
+// UndoCount covers the newest certified snapshot, which is one before the committed one, during the next Prepare.
+const UndoCount = 2
 
 // treeHistory lets a State prove accounts in its recent snapshots from the stored trees.
 type treeHistory struct {
@@ -29,7 +29,6 @@ type snapshotUndo struct {
 // treeUndo holds the replaced hashes of each level, in ascending order of index.
 type treeUndo struct {
 	levels [levelCount][]replacedSlot
-	root   protocol.Hash
 }
 
 type replacedSlot struct {
@@ -42,14 +41,18 @@ func (s *State) updateTrees(previous *Header, result *executionResult) {
 	s.history.mutex.Lock()
 	defer s.history.mutex.Unlock()
 	undo := &snapshotUndo{}
-	if len(s.history.undos) == undoCount {
+	if len(s.history.undos) == UndoCount {
 		undo, s.history.undos = s.history.undos[0], s.history.undos[1:]
 	}
 	undo.header, undo.accounts = previous, result.before
 	s.history.undos = append(s.history.undos, undo)
+	s.appendAccounts(previous, result)
+	s.accounts.recordUndo(&undo.accountTree, func() { s.hashChangedAccounts(result.after) })
+}
+
+func (s *State) appendAccounts(previous *Header, result *executionResult) {
 	s.created.appendKeys(result.createdKeys)
 	s.accounts.grow(divideRoundingUp(int(previous.AccountCount)+len(result.createdKeys), accountsPerPage))
-	s.accounts.recordUndo(&undo.accountTree, func() { s.hashChangedAccounts(result.after) })
 }
 
 // recordUndo overwrites undo with the hashes that update replaces. update calls updateHashes at most once.
@@ -57,13 +60,13 @@ func (t *pageTree) recordUndo(undo *treeUndo, update func()) {
 	for level := range undo.levels {
 		undo.levels[level] = undo.levels[level][:0]
 	}
-	undo.root, t.undo = t.root, undo
+	t.undo = undo
 	update()
 	t.undo = nil
 }
 
 // ProveAccount returns the header of snapshot number and the proof of the account of key in it, which is nil if that
-// snapshot has no such account. The header is nil unless number is the committed snapshot, or one that the last undoCount
+// snapshot has no such account. The header is nil unless number is the committed snapshot, or one that the last UndoCount
 // calls of Prepare have started from. It is safe from any goroutine, and waits while Prepare hashes.
 func (s *State) ProveAccount(key *payment.Address, number uint64) (header *Header, proof []byte) {
 	index, exists := s.FindIndex(key)

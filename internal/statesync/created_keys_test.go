@@ -136,7 +136,7 @@ func TestDownloadKeepsValidChunksOfAPrunedImage(t *testing.T) {
 
 // BenchmarkSyncUnderQuotas downloads an image from 2,000 servers in real time, at the rate that 50 Mbit/s leave at peak load.
 func BenchmarkSyncUnderQuotas(b *testing.B) {
-	const interval, bytesPerSecond = 1000, 4_300_000
+	const interval, bytesPerSecond = 500, 4_300_000
 	count := *quotaCreatedCount / interval
 	chain := storagetest.NewChain(b, storagetest.Options{ValidatorCount: 2000, WalletCount: 1_000_000, ImageInterval: interval, PaymentCount: count, CreatedCount: count}, 0)
 	for number := 1; number <= interval; number++ {

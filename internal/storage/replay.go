@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/parallel"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/storage/checkpointlog"
 	"voltra.dev/voltra/internal/storage/disk"
@@ -20,6 +23,9 @@ import (
 //  1. read the entry and check its hashes
 //  2. decode the batches, once the snapshot that their account indexes refer to exists
 //  3. execute, compare the root with the stored one, and commit
+//
+// Stage 3 takes the accounts root of most checkpoints from the history, and then hashes all accounts once. If any root
+// differs, the replay is repeated with the hashes of each checkpoint, which finds the first that diverges.
 type replayItem struct {
 	number  uint64
 	root    protocol.Hash
@@ -33,16 +39,15 @@ var errDiverged = errors.New("replay diverged")
 // replayLog advances the restored state until an entry is missing or damaged.
 func (o *opener) replayLog() error {
 	endNumber := o.log.GetNextNumber()
-	err := o.replayUntil(endNumber)
+	err := o.replayUntil(endNumber, true)
+	if errors.Is(err, errDiverged) {
+		err = o.repeatReplay(endNumber)
+	}
 	if errors.Is(err, errDiverged) {
 		// The state holds the diverging checkpoint, so it is rebuilt up to the one before.
 		diverged := o.recovery.State.GetHeader().Number
 		o.logDamages = append(o.logDamages, checkpointlog.Damage{Number: diverged, Cause: err})
-		o.stopImageWriter()
-		o.recovery.State = nil
-		if err = o.restoreNewestImage(); err == nil {
-			err = o.replayUntil(diverged)
-		}
+		err = o.repeatReplay(diverged)
 	}
 	if errors.Is(err, disk.ErrDamaged) {
 		o.logDamages = append(o.logDamages, checkpointlog.Damage{Number: o.recovery.State.GetHeader().Number + 1, Cause: err})
@@ -51,8 +56,17 @@ func (o *opener) replayLog() error {
 	return err
 }
 
+func (o *opener) repeatReplay(endNumber uint64) error {
+	o.stopImageWriter()
+	o.recovery.State = nil
+	if err := o.restoreNewestImage(); err != nil {
+		return err
+	}
+	return o.replayUntil(endNumber, false)
+}
+
 // replayUntil replays the checkpoints below endNumber.
-func (o *opener) replayUntil(endNumber uint64) error {
+func (o *opener) replayUntil(endNumber uint64, canAssumeRoots bool) error {
 	state := o.recovery.State
 	header := state.GetHeader()
 	if err := o.appendRecoveredHeader(); err != nil {
@@ -76,16 +90,34 @@ func (o *opener) replayUntil(endNumber uint64) error {
 	})
 	var executeErr error
 	for item := range decodedItems {
-		if executeErr = o.executeItem(item, endNumber); executeErr != nil {
+		if executeErr = o.executeItem(item, endNumber, canAssumeRoots); executeErr != nil {
 			break
 		}
 		accountCounts <- state.GetHeader().AccountCount
 	}
 	cancel()
-	if readErr := stages.Wait(); executeErr == nil {
-		return readErr
+	readErr := stages.Wait()
+	return cmp.Or(o.rehashAccounts(), executeErr, readErr)
+}
+
+func (o *opener) rehashAccounts() error {
+	if state := o.recovery.State; !state.RehashAccounts(parallel.RunTasks) {
+		return fmt.Errorf("%w: the accounts do not match the stored header of checkpoint %d", errDiverged, state.GetHeader().Number)
 	}
-	return executeErr
+	return nil
+}
+
+// assumeStoredRoot excludes the checkpoints whose hashes an image or a proof needs.
+func (o *opener) assumeStoredRoot(number, endNumber uint64) bool {
+	if number%uint64(o.options.Genesis.ImageInterval) == 0 || number+ledger.UndoCount >= endNumber {
+		return false
+	}
+	summary, _ := o.history.GetSummary(number)
+	header, err := ledger.DecodeHeader(summary.Header)
+	if err == nil {
+		o.recovery.State.AssumeAccountsRoot(header.AccountsRoot)
+	}
+	return err == nil
 }
 
 func (o *opener) readBundles(ctx context.Context, firstNumber, endNumber uint64, output chan<- *replayItem) error {
@@ -119,10 +151,14 @@ func (o *opener) decodeBatches(ctx context.Context, keys lane.KeySource, input <
 			return
 		}
 		item.batches = make(map[protocol.Hash]*lane.Batch, len(item.bundle.Batches))
-		for _, sealed := range item.bundle.Batches {
+		decoded := make([]*lane.Batch, len(item.bundle.Batches))
+		parallel.RunTasks(len(decoded), func(index int) {
 			// Execute decides what a batch that does not decode means.
-			if batch, err := sealed.Decode(o.options.Genesis.NetworkID, keys, accountCount); err == nil {
-				item.batches[sealed.Hash] = batch
+			decoded[index], _ = item.bundle.Batches[index].Decode(o.options.Genesis.NetworkID, keys, accountCount)
+		})
+		for _, batch := range decoded {
+			if batch != nil {
+				item.batches[batch.Hash] = batch
 			}
 		}
 		select {
@@ -133,7 +169,12 @@ func (o *opener) decodeBatches(ctx context.Context, keys lane.KeySource, input <
 	}
 }
 
-func (o *opener) executeItem(item *replayItem, endNumber uint64) error {
+func (o *opener) executeItem(item *replayItem, endNumber uint64, canAssumeRoots bool) error {
+	if !canAssumeRoots || !o.assumeStoredRoot(item.number, endNumber) {
+		if err := o.rehashAccounts(); err != nil {
+			return err
+		}
+	}
 	state := o.recovery.State
 	transition, err := checkpoint.Execute(state.GetGovernance().Current, state, item.bundle, item.batches, nil)
 	if err != nil {

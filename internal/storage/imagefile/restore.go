@@ -9,6 +9,7 @@ import (
 
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/parallel"
 	"voltra.dev/voltra/internal/storage/disk"
 )
 
@@ -41,6 +42,7 @@ func (f *File) RestoreState(network *genesis.Genesis, accounts *ledger.GenesisAc
 	if err := workers.Wait(); err != nil {
 		return nil, nil, err
 	}
+	restorer.RunTasks = parallel.RunTasks
 	state, err := restorer.Finish()
 	if err != nil {
 		return nil, nil, fmt.Errorf("image: %w: %w", err, disk.ErrDamaged)

@@ -70,7 +70,7 @@ func NewChain(t testing.TB, options Options, checkpointCount int) *Chain {
 	c := &Chain{paymentCount: options.PaymentCount, createdCount: max(options.CreatedCount, 1), firstRangedEpoch: options.FirstRangedEpoch, isRetail: options.IsRetail, random: rand.New(rand.NewPCG(1, 2))}
 	validators := make([]genesis.Validator, options.ValidatorCount)
 	for index := range validators {
-		validators[index] = genesis.Validator{PublicKey: keyring.DerivePublicKey([32]byte{byte(index)}), Address: "127.0.0.1:1"}
+		validators[index] = genesis.Validator{PublicKey: keyring.DerivePublicKey([32]byte{byte(index), byte(index >> 8)}), Address: "127.0.0.1:1"}
 	}
 	var err error
 	c.Genesis, err = genesis.NewWithTestWallets(genesis.Options{
@@ -79,7 +79,7 @@ func NewChain(t testing.TB, options Options, checkpointCount int) *Chain {
 	require.NoError(t, err)
 	c.Membership = membership.NewHistory(c.Genesis)
 	for index := range validators {
-		c.Keyrings = append(c.Keyrings, keyring.New([32]byte{byte(index)}, c.Genesis.GetPublicKeys()))
+		c.Keyrings = append(c.Keyrings, keyring.New([32]byte{byte(index), byte(index >> 8)}, c.Genesis.GetPublicKeys()))
 	}
 	keys := make([]payment.Address, options.WalletCount)
 	for index := range keys {
