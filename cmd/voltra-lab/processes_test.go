@@ -51,7 +51,7 @@ func decodeOutput[T any](t *testing.T, output []byte) (value T) {
 }
 
 func TestBenchRejectsInvalidFlags(t *testing.T) {
-	for _, flags := range []string{"--validators 0", "--rate -1", "--faulty slow", "--geography absent", "--trace absent.csv", "--datagram-bytes 5", "--erase", "--checkout --till-percent 5", "--dir ."} {
+	for _, flags := range []string{"--validators 0", "--rate -1", "--faulty slow", "--geography absent", "--trace absent.csv", "--datagram-bytes 5", "--erase", "--created-wallets 100001", "--new-account-percent 101", "--restart-mbit 50", "--kill-at 99", "--checkout --till-percent 5", "--dir ."} {
 		runLab(t, cli.ExitUsage, "", append([]string{"bench"}, strings.Fields(flags)...)...)
 	}
 }
@@ -76,6 +76,15 @@ func TestBenchCheckoutHasTillForEveryPayment(t *testing.T) {
 	t.Parallel()
 	summary := decodeOutput[bench.Summary](t, runLab(t, cli.ExitSuccess, "", strings.Fields("bench --json --checkout --validators 5 --wallets 1000 --rate 20 --seconds 1 --warm-up 0")...))
 	if !summary.IsCheckout || summary.FinalCount == 0 || summary.TillDelay.Count != summary.SubmittedCount || summary.Latency.InfiniteCount != 0 || len(summary.Epochs.Checkpoints) == 0 {
+		t.Fatalf("summary:\n%s", summary.FormatText())
+	}
+}
+
+func TestBenchPaysFromCreatedWallets(t *testing.T) {
+	t.Parallel()
+	summary := decodeOutput[bench.Summary](t, runLab(t, cli.ExitSuccess, "", strings.Fields(
+		"bench --json --validators 5 --wallets 1000 --created-wallets 990 --new-account-percent 50 --rate 20 --seconds 1 --warm-up 0 --archive --timeline")...))
+	if summary.FinalCount == 0 || summary.FinalCount != summary.SubmittedCount || summary.AccountCheckedCount == 0 || len(summary.Timeline) != 1 {
 		t.Fatalf("summary:\n%s", summary.FormatText())
 	}
 }
