@@ -33,7 +33,7 @@ type State struct {
 	memory  executionMemory // only Prepare uses it
 	// hasStaleHashes holds from AssumeAccountsRoot until RehashAccounts.
 	hasStaleHashes bool
-	assumedRoot    *protocol.Hash
+	assumed        *assumedRoot
 
 	governance atomic.Pointer[governanceSnapshot]
 
@@ -150,15 +150,26 @@ func (s *State) Prepare(input Input) *Transition {
 		NetworkID: previous.NetworkID, Number: previous.Number + 1, TotalSupply: previous.TotalSupply,
 		TimeMillis: input.TimeMillis, PreviousTimeMillis: previous.TimeMillis,
 		AccountCount: previous.AccountCount + uint32(len(result.createdKeys)), PreviousAccountCount: previous.AccountCount,
-		PaymentCount: uint32(len(result.applied)), PaymentsRoot: s.computePaymentsRoot(result.applied),
-		Schedule: input.Schedule, PreviousRoot: previous.ComputeRoot(),
+		PaymentCount: uint32(len(result.applied)),
+		Schedule:     input.Schedule, PreviousRoot: previous.ComputeRoot(),
 	}
 	for _, list := range header.Schedule.getLists() {
 		*list = append([]protocol.ValidatorIndex(nil), *list...)
 	}
-	header.AccountsRoot = s.prepareAccountsRoot(previous, &result)
-	settled := s.settleRequests(result.applied)
-	header.SettledRoot, header.SettledCount = settled.hashNewRecords()
+	var settled *settledSet
+	tasks := []func(){
+		func() {
+			header.AccountsRoot = s.prepareAccountsRoot(previous, &result)
+			settled = s.settleRequests(result.applied) // It needs the keys that prepareAccountsRoot appends.
+			header.SettledRoot, header.SettledCount = settled.hashNewRecords()
+		},
+		func() { header.PaymentsRoot = s.computePaymentsRoot(result.applied) },
+	}
+	runTasks := runSequentially
+	if s.assumed != nil {
+		runTasks = s.assumed.runTasks
+	}
+	runTasks(len(tasks), func(task int) { tasks[task]() })
 	if previous.IsVersion2() || input.UpgradesHeader || header.SettledCount > 0 {
 		header.UpgradeNumber, header.PreviousSettledCount = cmp.Or(previous.UpgradeNumber, header.Number), previous.SettledCount
 		header.PreviousTimeFloorMillis = previous.GetTimeFloorMillis(1)

@@ -115,7 +115,7 @@ func (o *opener) assumeStoredRoot(number, endNumber uint64) bool {
 	summary, _ := o.history.GetSummary(number)
 	header, err := ledger.DecodeHeader(summary.Header)
 	if err == nil {
-		o.recovery.State.AssumeAccountsRoot(header.AccountsRoot)
+		o.recovery.State.AssumeAccountsRoot(header.AccountsRoot, parallel.RunTasks)
 	}
 	return err == nil
 }
