@@ -124,3 +124,10 @@ func TestLargeBucketGrowsInBoundedSteps(t *testing.T) {
 	}
 	require.Len(t, bucket.records, recordCount)
 }
+
+func TestAccountSettlesARequestInTheCheckpointThatCreatesIt(t *testing.T) {
+	state, ranged := newFixture([]uint64{100}, 1).state, convertToRanged(newPayment(7, 0, 0, 5), 9)
+	createAccounts(state, 2)
+	require.Len(t, applyPayments(state, newPayment(0, 2, 7, 5), ranged).Applied, 2)
+	require.Equal(t, RequestPaid, state.GetRequestState(3, ranged.GetRequestKey()))
+}
