@@ -24,3 +24,53 @@ The price is that both images now depend on one copy of the keys. Damage to it c
 
 The state reads those chunks through a mapping of the file. Its pages can be evicted and read again, so a verification at the start is not enough: a damaged key would make an account look absent.
 Each cache line of two keys therefore has a 4-byte checksum in private memory, and a mismatch stops the process.
+
+| Private bytes for each created account, by calculation | Before | After |
+|---|---|---|
+| Balance, sequence and their tree | 18.3 | 18.3 |
+| Key | 32 | 2 |
+| Key tree. Only complete subtrees of 64 keys or more are stored, which also removed its undo log | 4.6 | 0.6 |
+| Index | 10.7 to 21.3 | 11.2 |
+
+## Growth in bounded steps
+
+A second table that is filled gradually would hold 5 GB at its peak for 200 million keys, so it was not built. Equal shards would all grow within a few checkpoints, because hashes are uniform.
+The index has 4,096 shards whose sizes are offset from each other, so the same number of slots moves in every checkpoint.
+`BenchmarkGrowth` creates 30,000 accounts in each checkpoint, up to 60 million. In one run the median was 39 ms in the first tenth and 46 ms in the last, and the longest took 69 ms.
+
+A bucket of settled requests has at most 34 million records, so there the second table is affordable: each of its last eighth of records copies eight others. A test counts the copies; the time was not measured.
+
+## State sync
+
+Keys come first, because they are 88% of the bytes and outlive every image. The client then asks for offers again, so the accounts are those of the newest image.
+With 40 million accounts at 50 Mbit/s, the keys took 296 s, the accounts 44 s, the start 4 s and the log 41 s. The download ran at 4.2 MB/s, which is what the live datagrams leave; 6.25 MB/s would need peers that send no batches to a validator that syncs.
+
+Wrong guess: that servers which silently stop at their quota of 16 MiB need a refusal message at 2,000 validators. `BenchmarkSyncUnderQuotas` has 2,000 servers in one process and 40 million created accounts.
+It took 330 s, the restore included, where the link alone needs 317 s, with 1.007 copies of each chunk. Other transfers fill the link during a timeout.
+
+## Restart
+
+One directory of a real validator: 40 million created accounts, and 125 checkpoints of 15,000 ranged payments/s to replay. Four threads, with the key file in the page cache, on a machine with a load average of 30 to 140.
+Each row is three runs that alternated with the row before.
+
+| Change | Before, s | After, s |
+|---|---|---|
+| Take the accounts root of each checkpoint from the history and hash all accounts once; decode batches in parallel; index restored keys shard by shard | 10.3, 9.6, 12.0 | 5.7, 6.6, 6.1 |
+| Run the three independent parts of `Prepare` concurrently | 6.9, 6.3, 6.3 | 6.1, 5.6, 4.9 |
+| Final code, against the first column of the first row | 10.2, 10.4, 10.5 | 5.5, 5.5, 5.3 |
+
+The first three changes were not timed separately. In profiles, the serial part of the index fell from 2.7 to 0.7 s, and the one pass over the accounts takes 0.5 core-seconds.
+
+The second row was wrong: the parts are not independent. An account can pay in the checkpoint that creates it, so settling needs the appended keys. No ledger test covered that case, and one does now. Only the payments root runs concurrently.
+
+The work is 13.5 core-seconds, so four threads need 3.4 s. The rest is the serial execution, most of it cache misses.
+
+## Open
+
+- The target of 5 s for a restart is missed by a tenth with a whole interval of ranged payments, and by more just before an image is complete. With 200 million accounts the restore alone takes 11 s. A start with a cold page cache was not measured.
+- `min_first_deposit` is not a price (KB740). Its default is now 1.00, but a new account can pass its whole deposit on, so the value only sets the capital for a given rate of creation. A bound needs a fee or a balance that cannot be spent.
+- The keys have one copy on each disk (KB741).
+- Single windows of the benchmarks had a p99 of 3 to 4 s, and in one run 14 s (KB742). Some were at the first load or at the return of a validator. The times fit gateways that answer a short stall with `Retry-After: 4`, but the stalls were not traced.
+- The manifest of an image is built in its checkpoint, and has 32 bytes for each chunk: 0.3 MB at 200 million accounts.
+- Peers keep at most four images. If others request the newer ones, the accounts must arrive within three intervals, which at 200 million needs slightly more than the log's rate.
+- The second state of an archive keeps the keys that it has created in private memory.
