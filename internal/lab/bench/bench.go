@@ -205,7 +205,7 @@ func (b *Benchmark) measureLoad(ctx context.Context, network *devnet.Devnet, con
 	if adversary.SplitsRivals(b.plan.Faulty) && len(b.plan.FaultyValidators) > 0 {
 		loadConfig.AccompliceURL = validators[b.plan.FaultyValidators[0]].APIURL
 	}
-	load.PrepareHeap(max(b.plan.Rate, b.plan.EndRate), b.plan.Tills)
+	load.PrepareHeap(b.plan.GetMaxRate(), b.plan.Tills)
 	loadConfig.Checkpoint = monitor.FetchHighestNumber(ctx, host.ListHonestTargets(&faults.Plan{Conditions: conditions}), load.SigningLead)
 	loadConfig.Start = time.Now().Add(load.SigningLead/2 + b.plan.WarmUp)
 	faultPlan := &faults.Plan{

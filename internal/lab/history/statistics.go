@@ -115,6 +115,30 @@ type Statistics struct {
 	Histogram []Bucket   `json:"latency_histogram"`
 	Windows   []Interval `json:"windows"`
 	PerSecond []Interval `json:"per_second"`
+	// CompletedCounts has, for each second, the valid payments whose latency ended in it.
+	CompletedCounts []int `json:"completed_per_second"`
+}
+
+// ListGoodputs returns the completed payments per second in each window before endSeconds.
+func (s *Statistics) ListGoodputs(endSeconds int) (rates []int) {
+	for window := range slices.Chunk(s.CompletedCounts[:endSeconds], windowSeconds) {
+		sum := 0
+		for _, count := range window {
+			sum += count
+		}
+		rates = append(rates, sum/len(window))
+	}
+	return rates
+}
+
+// CountRecoverySeconds returns the time from startSeconds to the end of the last second that misses the latency promise.
+func (s *Statistics) CountRecoverySeconds(startSeconds int) (count int) {
+	for index, second := range s.PerSecond[startSeconds:] {
+		if second.P99 > promisedMillis {
+			count = index + 1
+		}
+	}
+	return count
 }
 
 // ComputeStatistics measures the payments whose offset is not negative.
@@ -122,6 +146,7 @@ func (h *History) ComputeStatistics() Statistics {
 	var statistics Statistics
 	var contested, tillDelays, finalTimes []Millis
 	bySecond := make([][]Millis, max(1, int(math.Ceil(h.Duration.Seconds()))))
+	statistics.CompletedCounts = make([]int, len(bySecond))
 	counts := [...]*int{
 		workload.ResultUnknown: &statistics.UnknownCount, workload.ResultFinal: &statistics.FinalCount,
 		workload.ResultRefused: &statistics.RefusedCount, workload.ResultDeclined: &statistics.DeclinedCount,
@@ -152,6 +177,9 @@ func (h *History) ComputeStatistics() Statistics {
 		case workload.ClassValid:
 			second := min(int(payment.Offset/time.Second), len(bySecond)-1)
 			bySecond[second] = append(bySecond[second], latency)
+			if end := (ConvertToMillis(payment.Offset) + latency) / 1000; end < Millis(len(bySecond)) {
+				statistics.CompletedCounts[int(end)]++
+			}
 		case workload.ClassUnfunded:
 			statistics.UnfundedCount++
 		}

@@ -93,6 +93,7 @@ type Options struct {
 	WalletCount        int // 0 selects the wallets of the trace, or 100,000
 	Rate               float64
 	EndRate            float64
+	Surge              workload.Surge
 	Seconds            float64
 	WarmUp             time.Duration
 	Seed               uint64
@@ -135,6 +136,8 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.WalletCount, "wallets", o.WalletCount, "number of test wallets (default 100000, or those of the trace)")
 	flags.Float64Var(&o.Rate, "rate", o.Rate, "payments per second")
 	flags.Float64Var(&o.EndRate, "ramp-to", o.EndRate, "change the rate linearly from --rate to this value over the run")
+	flags.Float64Var(&o.Surge.SurgeRate, "surge-rate", o.Surge.SurgeRate, "payments per second in the first --surge-seconds after the warm-up")
+	flags.IntVar(&o.Surge.SurgeSeconds, "surge-seconds", o.Surge.SurgeSeconds, "length of the surge")
 	flags.Float64Var(&o.Seconds, "seconds", o.Seconds, "length of the measured period")
 	flags.DurationVar(&o.WarmUp, "warm-up", o.WarmUp, "length of the untimed warm-up, at most 10s (default 5s, or 10s with faulty validators)")
 	if o.WarmUp == automaticWarmUp {
@@ -160,6 +163,9 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.MaxDatagramBytes, "datagram-bytes", o.MaxDatagramBytes, "largest UDP payload")
 }
 
+// GetMaxRate returns the highest rate of the load.
+func (o *Options) GetMaxRate() float64 { return max(o.Rate, o.EndRate, o.Surge.SurgeRate) }
+
 func (o *Options) validate() error {
 	switch {
 	case o.ValidatorCount < 1 || o.ValidatorCount > MaxValidatorCount:
@@ -170,6 +176,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("--rate is %g and --ramp-to is %g; expected positive rates", o.Rate, o.EndRate)
 	case !(o.Seconds > 0 && o.Seconds <= maxSeconds):
 		return fmt.Errorf("--seconds is %g; expected more than 0 and at most %d", o.Seconds, maxSeconds)
+	case o.Surge != workload.Surge{} && !(o.Surge.SurgeRate > o.Rate && o.Surge.SurgeSeconds > 0 && float64(o.Surge.SurgeSeconds) < o.Seconds) || math.IsInf(o.Surge.SurgeRate, 0):
+		return fmt.Errorf("--surge-rate is %g and --surge-seconds is %d; expected a rate above --rate, and a positive length below --seconds", o.Surge.SurgeRate, o.Surge.SurgeSeconds)
 	case o.WarmUp < 0 || o.WarmUp > MaxWarmUp:
 		return fmt.Errorf("--warm-up is %v; expected 0 to %v", o.WarmUp, MaxWarmUp)
 	case o.Timeout <= 0 || o.Tick < 0 || o.BatchInterval < 0:

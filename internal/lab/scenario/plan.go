@@ -78,13 +78,13 @@ func (p *Plan) generateWorkload() (err error) {
 	p.WalletCount = cmp.Or(p.WalletCount, defaultWalletCount)
 	p.GenesisWalletCount = p.WalletCount
 	p.Duration = time.Duration(p.Seconds * float64(time.Second))
-	p.PeakRate = cmp.Or(p.PeakRate, int(math.Ceil(max(p.Rate, p.EndRate)*(1+p.DoubleSpendPercent/100))))
-	p.TerminalCount = workload.CountTerminals(max(p.Rate, p.EndRate))
+	p.PeakRate = cmp.Or(p.PeakRate, int(math.Ceil(p.GetMaxRate()*(1+p.DoubleSpendPercent/100))))
+	p.TerminalCount = workload.CountTerminals(p.GetMaxRate())
 	if p.Tills.IsCheckout {
 		p.RangedPercent = 100
 	}
 	p.Source, err = workload.NewRetail(workload.RetailConfig{
-		Seed: p.Seed, WalletCount: p.WalletCount, Rate: p.Rate, EndRate: p.EndRate, WarmUp: p.WarmUp, Duration: p.Duration,
+		Seed: p.Seed, WalletCount: p.WalletCount, Rate: p.Rate, EndRate: p.EndRate, Surge: p.Surge, WarmUp: p.WarmUp, Duration: p.Duration,
 		DoubleSpendPercent: p.DoubleSpendPercent, BusyPayerRate: p.BusyPayerRate, BusyPayeePercent: p.BusyPayeePercent, NewAccountPercent: p.NewAccountPercent,
 		RangedPercent: p.RangedPercent, RepeatPercent: p.RepeatPercent, TerminalCount: p.TerminalCount, SiteCount: len(p.Links.Sites),
 	})
@@ -109,7 +109,7 @@ func (p *Plan) loadTrace() error {
 	p.GenesisWalletCount = p.WalletCount + warmUpWalletCount
 	p.Duration = trace.GetDuration()
 	p.Seconds = p.Duration.Seconds()
-	p.Rate, p.EndRate = float64(len(trace))/p.Seconds, 0
+	p.Rate, p.EndRate, p.Surge = float64(len(trace))/p.Seconds, 0, workload.Surge{}
 	p.DoubleSpendPercent, p.BusyPayerRate, p.BusyPayeePercent, p.RangedPercent, p.RepeatPercent = 0, 0, 0, 0, 0
 	p.TerminalCount = workload.CountTerminals(p.Rate)
 	// Each terminal makes a few payments in the warm-up, even before a sparse trace.

@@ -8,6 +8,7 @@ import (
 
 	"voltra.dev/voltra/internal/lab/epochs"
 	"voltra.dev/voltra/internal/lab/history"
+	"voltra.dev/voltra/internal/lab/workload"
 )
 
 // Values of Conditions.Runner.
@@ -44,6 +45,7 @@ type Conditions struct {
 	Tick               history.Millis `json:"tick_ms,omitempty"`
 	BatchInterval      history.Millis `json:"batch_interval_ms,omitempty"`
 	LaneCount          int            `json:"lane_count,omitempty"`
+	workload.Surge
 }
 
 // Summary is the result of a run. A runner embeds it to add fields of its own.
@@ -60,7 +62,7 @@ func (p *Plan) Summarize(runner string, record *history.History) Summary {
 	return Summary{
 		Conditions: Conditions{
 			Runner: runner, ValidatorCount: p.ValidatorCount, WalletCount: p.WalletCount, Faulty: p.Faulty, FaultyCount: len(p.FaultyValidators),
-			Split: p.Split, Geography: p.Links.Name, Rate: p.Rate, EndRate: p.EndRate, Seconds: p.Seconds, Seed: p.Seed,
+			Split: p.Split, Geography: p.Links.Name, Rate: p.Rate, EndRate: p.EndRate, Surge: p.Surge, Seconds: p.Seconds, Seed: p.Seed,
 			DoubleSpendPercent: p.DoubleSpendPercent, BusyPayerRate: p.BusyPayerRate, BusyPayeePercent: p.BusyPayeePercent, Trace: p.TracePath,
 			RangedPercent: p.RangedPercent, RepeatPercent: p.RepeatPercent,
 			IsCheckout: p.Tills.IsCheckout, TillPercent: p.Tills.Percent, TillStart: history.ConvertToMillis(p.Tills.Start),
@@ -98,6 +100,10 @@ func (s *Summary) FormatText() string {
 		s.SubmittedCount, s.FinalCount, s.RefusedCount, s.DeclinedCount, s.UnknownCount, s.FinalPerSecond)
 	fmt.Fprintf(&text, "latency     p50 %v, p90 %v, p99 %v, max %v; p99 of the worst 10 s window %v\n",
 		s.Latency.P50, s.Latency.P90, s.Latency.P99, s.Latency.Max, s.Latency.WorstWindowP99)
+	if s.SurgeSeconds > 0 {
+		fmt.Fprintf(&text, "surge       %.0f payments/s for %d s; goodput by 10 s %v; the last second with a p99 over 2 s ends %d s after it\n",
+			s.SurgeRate, s.SurgeSeconds, s.ListGoodputs(s.SurgeSeconds), s.CountRecoverySeconds(s.SurgeSeconds))
+	}
 	if s.RepeatPercent > 0 {
 		fmt.Fprintf(&text, "repeats     %g%% of the requests of %g%% of the payers; %d payments were attested as duplicate\n", s.RepeatPercent, s.RangedPercent, s.DuplicateCount)
 	}

@@ -56,6 +56,7 @@ type RetailConfig struct {
 	EndRate  float64       `json:"end_rate,omitempty"`
 	WarmUp   time.Duration `json:"warm_up_ns"`
 	Duration time.Duration `json:"duration_ns"`
+	Surge
 
 	DoubleSpendPercent float64 `json:"double_spend_percent"`
 	// BusyPayerRate of the payments/s come from one payer, and BusyPayeePercent go to one payee.
@@ -71,14 +72,23 @@ type RetailConfig struct {
 	SiteCount     int `json:"site_count"`
 }
 
+// Surge replaces the rate in the first SurgeSeconds of the measured period.
+type Surge struct {
+	SurgeRate    float64 `json:"surge_rate,omitempty"`
+	SurgeSeconds int     `json:"surge_seconds,omitempty"`
+}
+
 // EstimatePaymentCount returns the mean number of payments, the warm-up included and rivals excluded.
 func (c *RetailConfig) EstimatePaymentCount() float64 {
-	return c.Rate*c.WarmUp.Seconds()*(3+warmUpStartShare)/4 + (c.Rate+c.getRate(c.Duration))/2*c.Duration.Seconds()
+	return c.Rate*c.WarmUp.Seconds()*(3+warmUpStartShare)/4 + (c.Rate+c.getRate(c.Duration))/2*c.Duration.Seconds() + (c.SurgeRate-c.Rate)*float64(c.SurgeSeconds)
 }
 
 func (c *RetailConfig) getRate(offset time.Duration) float64 {
 	if offset < -c.WarmUp/2 {
 		return c.Rate * (1 - (1-warmUpStartShare)*(-2*offset.Seconds()/c.WarmUp.Seconds()-1))
+	}
+	if 0 <= offset && offset.Seconds() < float64(c.SurgeSeconds) {
+		return c.SurgeRate
 	}
 	if c.EndRate <= 0 || offset <= 0 {
 		return c.Rate
