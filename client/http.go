@@ -18,6 +18,7 @@ import (
 	"time"
 	"unicode"
 
+	"voltra.dev/voltra/internal/failover"
 	"voltra.dev/voltra/payment"
 )
 
@@ -108,9 +109,7 @@ func newStatusError(response *http.Response, content []byte) *statusError {
 	failure := &statusError{Problem: payment.Problem{
 		Status: response.StatusCode, Code: problem.Code, Detail: sanitizeText(problem.Detail),
 	}}
-	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); err == nil {
-		failure.retryAfter = time.Duration(seconds) * time.Second
-	}
+	failure.retryAfter = failover.ParseRetryAfter(response.Header.Get("Retry-After"), response.Header.Get(payment.RetryAfterMillisHeader))
 	return failure
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"voltra.dev/voltra/internal/failover"
@@ -124,7 +123,7 @@ func (s *submission) hasEnded() bool {
 func (s *submission) postOnce(ctx context.Context, request failover.Request, targetPrefix string, body []byte) reply {
 	c := s.client
 	gateway := c.config.Gateways[request.Gateway]
-	target := gateway + targetPrefix + "wait_ms=" + strconv.FormatInt(request.Wait.Milliseconds(), 10)
+	target := gateway + targetPrefix + request.FormatQuery()
 	if !c.config.TrustGateways && len(request.Attestors) > 0 {
 		target += "&attestors=" + payment.EncodeAttestors(request.Attestors)
 	}

@@ -20,6 +20,8 @@ const maxUnmatchedCount = payment.MaxKnownPayments - payment.MaxSalePayments
 // forgedProofDelay limits the rate at which all waits check the invalid attestations of one gateway.
 const forgedProofDelay = 100 * time.Millisecond
 
+const codeOverloaded, codeNotReady = "overloaded", "not_ready"
+
 // ErrNoPayment means that no payment of a sale was verified in time. That proves nothing: one can be final all the same.
 var ErrNoPayment = errors.New("no payment of the sale was verified in time")
 
@@ -46,6 +48,7 @@ type saleWait struct {
 	received, unmatched []ReceivedPayment // only appended to
 	idleGateways        []int
 	cause               error
+	polls               failover.PollSchedule
 	firstReportTime     time.Time
 }
 
@@ -142,6 +145,10 @@ func (c *Client) startWait(ctx context.Context, sale Sale) *saleWait {
 
 // pollGateways keeps one request open until ctx ends. It changes the gateway after a failure and, unless rank is 0, after each slice.
 func (w *saleWait) pollGateways(ctx context.Context, gateway, rank int, delay time.Duration) {
+	if endTime, isKnown := w.client.saturationEndTimes.Load(gateway); isKnown && time.Now().Before(endTime.(time.Time)) {
+		gateway, delay = w.replaceGateway(gateway, nil), 0
+		sleepFor(ctx, time.Until(w.polls.ReserveTurn(time.Now(), true)))
+	}
 	// The first failure costs no time. Later, gateways that answer at once and uselessly cause no busy loop.
 	for minInterval := time.Duration(0); ctx.Err() == nil; {
 		startTime := time.Now()
@@ -149,11 +156,19 @@ func (w *saleWait) pollGateways(ctx context.Context, gateway, rank int, delay ti
 		if hasProgress || ctx.Err() != nil {
 			continue
 		}
-		if previous := gateway; err != nil || rank > 0 {
+		previous := gateway
+		if err != nil || rank > 0 {
 			gateway = w.replaceGateway(gateway, err)
 			if failure, hasStatus := errors.AsType[*statusError](err); hasStatus && gateway == previous {
 				minInterval = max(minInterval, min(failure.retryAfter, failover.WaitSlice))
 			}
+		}
+		if failure, hasStatus := errors.AsType[*statusError](err); hasStatus && (failure.Code == codeOverloaded || failure.Code == codeNotReady) {
+			if failure.Code == codeOverloaded {
+				w.client.saturationEndTimes.Store(previous, time.Now().Add(min(failure.retryAfter, failover.WaitSlice)))
+				delay = 0 // A report would only add a request.
+			}
+			sleepFor(ctx, time.Until(w.polls.ReserveTurn(time.Now(), failure.Code == codeOverloaded)))
 		}
 		sleepFor(ctx, minInterval-time.Since(startTime))
 		minInterval = pollInterval

@@ -5,68 +5,21 @@ import (
 	"net/http"
 	"strings"
 
-	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/httplimit"
-	"voltra.dev/voltra/internal/httplimit/h2filter"
 )
 
 func (s *Server) newLimiter(serveAdmitted http.HandlerFunc) *httplimit.Limiter {
 	return httplimit.New(httplimit.Config{
 		Limits: s.config.Limits, Logger: s.config.Logger, ReplyTimeout: replyTimeout, SubmissionPath: submitPath, SharedBodyPath: genesisPath,
-		ServeAdmitted: serveAdmitted, RejectRequest: s.rejectForMemory, RejectSubmission: s.chooseFilterResponse,
+		ServeAdmitted: serveAdmitted, RejectRequest: s.rejectForMemory, RejectExcess: s.chooseFilterResponse, IsDeferrableQuery: s.isUnpaidSale,
 		OnAbort: func() { s.metrics.countProblem(errMemoryLimit) },
 	})
-}
-
-// filterResponses holds the rejections of a submission in the form that the filter writes.
-var filterResponses = map[*problem]*h2filter.Response{
-	errSaturated: newFilterResponse(errSaturated), errNotReady: newFilterResponse(errNotReady), errRateLimited: newFilterResponse(errRateLimited),
 }
 
 // headerProblems holds the answers by h2filter.GetRejectionStatus.
 var headerProblems = map[int]*problem{
 	http.StatusBadRequest:                  newProblem(http.StatusBadRequest, codeMalformed, "the request has a connection-specific header, which HTTP/2 forbids"),
 	http.StatusRequestHeaderFieldsTooLarge: newProblem(http.StatusRequestHeaderFieldsTooLarge, codeMalformed, "the request headers are over %d bytes", httplimit.MaxHeaderBytes),
-}
-
-func newFilterResponse(failure *problem) *h2filter.Response {
-	header := failure.header.Clone()
-	describeBody(header, problemContentType, failure.body)
-	return httplimit.NewFilterResponse(failure.Status, header, failure.body)
-}
-
-// queueSubmission is Backend.Submit with the backlog of the last tick.
-func (s *Server) queueSubmission(submission gateway.Submission) bool {
-	submission.HasBacklog = s.HasBacklog()
-	return s.config.Backend.Submit(submission)
-}
-
-// chooseDecline returns the answer to a reply with a decline.
-func (s *Server) chooseDecline(reply *gateway.Reply) *problem {
-	if reply.Overload == gateway.OverloadProcessors {
-		return s.chooseRejection()
-	}
-	return newDeclineProblem(reply.Decline)
-}
-
-// chooseRejection returns the answer to a submission for which the processors have no time.
-// errSaturated makes SDKs avoid all gateways, so the backlog of an outage gets another one.
-func (s *Server) chooseRejection() *problem {
-	if s.RecordRejection() {
-		return errSaturated
-	}
-	return errNotReady
-}
-
-// chooseFilterResponse is httplimit.Config.RejectSubmission. As in routeRequest, the rate limit comes first.
-func (s *Server) chooseFilterResponse(client httplimit.ClientIndex) *h2filter.Response {
-	rejection := errRateLimited
-	if s.PaymentQuota.AdmitRequest(client) {
-		s.RecordSubmission(s.config.Backend.IsReady())
-		rejection = s.chooseRejection()
-	}
-	s.metrics.countProblem(rejection)
-	return filterResponses[rejection]
 }
 
 // rejectForMemory is httplimit.Config.RejectRequest.

@@ -33,9 +33,6 @@ func newServerMetrics(registry prometheus.Registerer, limiter *httplimit.Limiter
 			Name: "voltra_api_waiting_requests", Help: "Requests that wait for an outcome.", ConstLabels: prometheus.Labels{"class": class},
 		}, func() float64 { return float64(limit.Waiting.GetTotal()) })
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "voltra_api_submission_limit", Help: "Submissions per second that the validator admits while its processors are saturated, or 0 without a limit.",
-	}, func() float64 { return float64(limiter.GetAdmittedRate()) })
 	return &serverMetrics{
 		finalitySeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "voltra_finality_seconds",

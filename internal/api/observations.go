@@ -64,7 +64,7 @@ func (s *Server) startObservation(observed *lane.Payment, query *saleQuery) {
 		return
 	}
 	requestID := s.observations.addObservation(observation{id: observed.ID, slot: slot, replies: query.replies})
-	if !s.queueSubmission(gateway.Submission{
+	if !s.config.Backend.Submit(gateway.Submission{
 		RequestID: requestID, Payment: observed, Attestors: query.attestors,
 		Deadline: query.deadline.Add(attestationTimeout), IsCancelled: query.isEnded, IsObservation: true,
 	}) {

@@ -83,6 +83,9 @@ func (s *Server) describePaymentRoutes() {
 		Parameters: []*huma.Param{lookup.Parameters[1], {
 			Name: "attestors", In: "query", Description: attestorsText, Explode: new(false),
 			Schema: &huma.Schema{Type: huma.TypeString, Description: attestorsText},
+		}, {
+			Name: "priority", In: "query", Description: "low marks a hedge or a late retry, which a gateway near its limit declines first",
+			Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"low"}},
 		}},
 		RequestBody: &huma.RequestBody{Required: true, Content: map[string]*huma.MediaType{jsonContentType: {Schema: bodySchema}}},
 		Responses:   lookup.Responses,

@@ -54,7 +54,7 @@ func (s *Server) observeOutcome(ctx context.Context, observed *lane.Payment, inp
 	wait, replies, isCancelled := s.limitWait(input.waitMillis), make(chan gateway.Reply, 1), new(atomic.Bool)
 	defer isCancelled.Store(true)
 	requestID := s.observations.addObservation(observation{id: observed.ID, slot: slot, replies: replies})
-	if !s.queueSubmission(gateway.Submission{
+	if !s.config.Backend.Submit(gateway.Submission{
 		RequestID: requestID, Payment: observed, Attestors: input.attestors, Deadline: time.Now().Add(wait), IsCancelled: isCancelled, IsObservation: true,
 	}) {
 		s.completeObservation(&gateway.Reply{RequestID: requestID})

@@ -17,8 +17,6 @@ import (
 const (
 	problemContentType = "application/problem+json"
 	codeMalformed      = "malformed_request"
-	// A rejection costs processor time too, so a saturated validator asks for a longer pause than 1 s.
-	saturatedRetryAfterSeconds = 4
 )
 
 // problem is a payment.Problem that huma can write. It is immutable.
@@ -33,7 +31,6 @@ var (
 	errTooManyWaiting = newProblem(http.StatusTooManyRequests, "too_many_waiting", "the count of waiting requests is at this validator's limit")
 	errMemoryLimit    = newProblem(http.StatusTooManyRequests, errTooManyWaiting.Code, "the memory of open requests is at this validator's limit")
 	errOverloaded     = newProblem(http.StatusTooManyRequests, string(gateway.DeclineOverloaded), "this validator has no capacity for more work")
-	errSaturated      = newProblem(http.StatusTooManyRequests, string(gateway.DeclineOverloaded), "this validator's processors are saturated").setRetryAfter(saturatedRetryAfterSeconds)
 	errNotReady       = newProblem(http.StatusServiceUnavailable, string(gateway.DeclineNotReady), "this validator is starting, catching up, or cannot confirm that its state is current; retry, or ask another validator")
 )
 

@@ -100,6 +100,19 @@ func (t *saleTable) addIndexedMatches(wait *saleWait, awaited sale, index *saleI
 	}
 }
 
+// hasFinalPayment reports whether the indexes have a payment of any amount with the payee and the reference of awaited.
+func (t *saleTable) hasFinalPayment(awaited sale) bool {
+	hash := t.hashReference(awaited)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, index := range [...]*saleIndex{&t.finals, &t.applied, &t.restored} {
+		for range index.iterateRecords(hash, 0) {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *saleTable) hashReference(hashed sale) uint64 {
 	return maphash.Comparable(t.seed, sale{payee: hashed.payee, reference: hashed.reference})
 }

@@ -107,6 +107,8 @@ type Server struct {
 	archive         archiveHandle
 	// appliedHeader is that of the latest applied checkpoint, which is not certified yet.
 	appliedHeader atomic.Pointer[ledger.Header]
+	// rejectionIndex selects one of overloadRejections.
+	rejectionIndex atomic.Int64
 }
 
 // NewServer returns a Server with all routes.
@@ -168,6 +170,10 @@ func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request)
 		s.writeProblem(writer, errRateLimited)
 		return
 	}
+	if h2filter.GetRejectionStatus(request) == http.StatusTooManyRequests {
+		s.writeProblem(writer, s.chooseRejection().problem)
+		return
+	}
 	s.mux.ServeHTTP(writer, request)
 }
 
@@ -183,7 +189,7 @@ func (s *Server) applyCORS(writer http.ResponseWriter, request *http.Request) (i
 		return false
 	}
 	header.Set("Access-Control-Allow-Origin", origin)
-	header.Set("Access-Control-Expose-Headers", "Retry-After, Date")
+	header.Set("Access-Control-Expose-Headers", "Retry-After, "+payment.RetryAfterMillisHeader+", Date")
 	if request.Method != http.MethodOptions {
 		return false
 	}

@@ -220,7 +220,7 @@ func (s *Server) completeSubmission(now time.Time, reply *gateway.Reply, allowsF
 	if closed.finalityTime > 0 {
 		s.metrics.finalitySeconds.Observe(closed.finalityTime.Seconds())
 	}
-	if closed.followUp.Payment != nil && !s.queueSubmission(closed.followUp) {
+	if closed.followUp.Payment != nil && !s.config.Backend.Submit(closed.followUp) {
 		s.completeSubmission(now, &gateway.Reply{RequestID: closed.followUp.RequestID}, false)
 	}
 	if closed.reply != nil {

@@ -34,23 +34,25 @@ var (
 )
 
 type submitInput struct {
-	signed     payment.Signed
-	void       *payment.Void // nil unless the route is voidPath; its target is signed
-	attestors  []uint16
-	waitMillis int64
+	signed        payment.Signed
+	void          *payment.Void // nil unless the route is voidPath; its target is signed
+	attestors     []uint16
+	waitMillis    int64
+	isLowPriority bool
+	// isSaturated is a result: the gateway is at a limit that its processors have caused.
+	isSaturated bool
 }
 
 // serveSubmission is the only handler that huma does not call. Its deep call stack would double the
 // stack of every waiting submission. See journal/api-cost.md.
 func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Request) {
-	s.RecordSubmission(s.config.Backend.IsReady())
 	passed, isPassed := s.StartSubmission(request)
 	if !isPassed {
-		s.writeProblem(writer, s.chooseRejection())
+		s.writeProblem(writer, s.chooseRejection().problem)
 		return
 	}
 	defer passed.FinishResponse()
-	var input submitInput
+	input := submitInput{isLowPriority: httplimit.IsLowPriority(request.URL.RawQuery)}
 	if request.URL.Path == voidPath {
 		input.void = new(payment.Void)
 	}
@@ -60,11 +62,10 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 		output, failure = s.submitPayment(request.Context(), &input)
 	}
 	if failure != nil {
-		passed.RecordFailure(failure == errSaturated)
+		passed.RecordFailure(input.isSaturated)
 		s.writeProblem(writer, failure)
 		return
 	}
-	passed.RecordAdmission()
 	body := responsePool.Get().(*[]byte)
 	defer responsePool.Put(body)
 	*body = append(output.Body.AppendJSON((*body)[:0]), '\n')
@@ -123,7 +124,7 @@ func (s *Server) awaitReply(ctx context.Context, submission gateway.Submission, 
 	requestID, replies := s.submissions.addRequest(now, submission.Payment, slot)
 	submission.RequestID, submission.Deadline, submission.IsCancelled = requestID, now.Add(wait), new(atomic.Bool)
 	defer submission.IsCancelled.Store(true)
-	if !s.queueSubmission(submission) {
+	if !s.config.Backend.Submit(submission) {
 		s.completeSubmission(now, &gateway.Reply{RequestID: requestID}, false)
 		return reply, false
 	}
@@ -147,11 +148,13 @@ func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymen
 		slot.ReleaseAmount()
 		return nil, failure
 	}
-	reply, isQueued := s.awaitReply(ctx, gateway.Submission{Payment: &submitted, Void: input.void, Attestors: input.attestors}, slot, s.limitWait(input.waitMillis))
+	submission := gateway.Submission{Payment: &submitted, Void: input.void, Attestors: input.attestors, IsLowPriority: input.isLowPriority}
+	reply, isQueued := s.awaitReply(ctx, submission, slot, s.limitWait(input.waitMillis))
 	if !isQueued {
 		return nil, errOverloaded
 	}
 	if reply.Decline != "" {
+		input.isSaturated = reply.IsAtLimit && reply.Overload == gateway.OverloadProcessors
 		return nil, s.chooseDecline(&reply)
 	}
 	reply.Outcome.ID = submitted.ID

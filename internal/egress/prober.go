@@ -80,17 +80,17 @@ func (p *Prober) HandleEcho(now time.Time, from protocol.ValidatorIndex, message
 	}
 }
 
-// Tick passes the LinkState to the Scheduler, and sends an echo request if one is due.
-func (p *Prober) Tick(now time.Time, tickInterval time.Duration) {
+// Tick passes the LinkState to the Scheduler, and sends an echo request if one is due. isSuspected tells of another sign of a queue.
+func (p *Prober) Tick(now time.Time, tickInterval time.Duration, isSuspected bool) LinkState {
 	if now.Before(p.origin) {
 		p.origin = now
 	}
 	link, interval := p.measureLink(now, tickInterval), maxProbeInterval
-	if isBusy := p.scheduler.AdjustRates(now, link); isBusy || p.probeCount < len(p.paths) {
+	if isBusy := p.scheduler.AdjustRates(now, link); isBusy || isSuspected || p.probeCount < len(p.paths) {
 		interval = min(link.QueueDelay/2, maxProbeInterval)
 	}
 	if len(p.paths) == 0 || now.Sub(p.probedAt).Abs() < interval-tickInterval/2 {
-		return
+		return link
 	}
 	next := p.paths[len(p.paths)-1]
 	copy(p.paths[1:], p.paths)
@@ -99,6 +99,7 @@ func (p *Prober) Tick(now time.Time, tickInterval time.Duration) {
 		next.awaitedSince = now
 	}
 	p.SendEchoRequest(now, next.peer)
+	return link
 }
 
 // SendEchoRequest sends a wire.KindEchoRequest to any peer.

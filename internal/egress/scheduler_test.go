@@ -58,7 +58,7 @@ func (l *testLink) measureRates(duration time.Duration, flows ...*Flow) []float6
 		if offset%testTick != 0 {
 			continue
 		}
-		l.prober.Tick(l.now, testTick)
+		l.prober.Tick(l.now, testTick, false)
 		for _, request := range l.actions.Messages {
 			if l.probeCount++; l.getPathDelay(request.To[0]) >= 0 {
 				l.echoes = append(l.echoes, pendingEcho{BuildEcho(request.To[0], request.Payload), l.now.Add(l.getQueueDelay() + l.getPathDelay(request.To[0]))})

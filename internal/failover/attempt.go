@@ -2,6 +2,7 @@ package failover
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"voltra.dev/voltra/internal/protocol"
@@ -15,6 +16,9 @@ const (
 	// After the first maxFanout requests, the gap between two doubles from minRequestGap to maxRequestGap.
 	minRequestGap = 50 * time.Millisecond
 	maxRequestGap = time.Second
+
+	// lateAge is the promised latency.
+	lateAge = 2 * time.Second
 
 	maxWait = 3 * time.Second
 	// responseMargin is the part of the remaining time that is left for the response to travel.
@@ -67,6 +71,28 @@ type Request struct {
 	Wait      time.Duration             // the wait_ms parameter
 	// Timeout is when the Attempt counts the request as failed, so the host need not report that.
 	Timeout time.Time
+	// IsLowPriority marks a hedge or a late retry, which a gateway near its limit declines first.
+	IsLowPriority bool
+}
+
+// FormatQuery returns the query string of the request, without its attestors.
+func (r *Request) FormatQuery() string {
+	query := "wait_ms=" + strconv.FormatInt(r.Wait.Milliseconds(), 10)
+	if r.IsLowPriority {
+		return query + "&" + payment.LowPriorityParameter
+	}
+	return query
+}
+
+// ParseRetryAfter takes the values of the headers Retry-After and payment.RetryAfterMillisHeader. It returns 0 if both are invalid.
+func ParseRetryAfter(secondsText, millisText string) time.Duration {
+	if millis, err := strconv.ParseUint(millisText, 10, 32); err == nil {
+		return time.Duration(millis) * time.Millisecond
+	}
+	if seconds, err := strconv.ParseUint(secondsText, 10, 16); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	return 0
 }
 
 // triedGateway is the state of one gateway in one Attempt.
@@ -166,6 +192,9 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 				break
 			}
 			gap := maxRequestGap
+			if a.isOverloaded && a.overloadGap > 0 { // The backoff is exponential, so a short overload costs little time.
+				gap = min(gap, a.lastSendTime.Sub(a.startTime))
+			}
 			if a.isOverloaded || a.findTried(gateway) != nil || !a.terminal.gateways[gateway].isProven { // A 503 says nothing about a gateway that delivers.
 				gap = max(gap, a.overloadGap)
 			}
@@ -264,7 +293,7 @@ func (a *Attempt) startRequest(now time.Time, gateway int) Request {
 	wait := min(max(a.deadline.Sub(now)-responseMargin, 0), maxWait)
 	request := Request{
 		Number: a.requestCount, Gateway: gateway, Attestors: a.order.GetPrefix(a.terminal.attestorCount),
-		Wait: wait, Timeout: now.Add(wait + timeoutMargin),
+		Wait: wait, Timeout: now.Add(wait + timeoutMargin), IsLowPriority: a.inFlightCount > 0 || now.Sub(a.startTime) > lateAge,
 	}
 	tried := a.findTried(gateway)
 	if tried == nil {
@@ -323,8 +352,8 @@ func (a *Attempt) HandleAnswer(now time.Time, request Request, answer Answer) {
 		}
 	case AnswerUnavailable:
 		a.overloadGap, a.isOverloaded = min(answer.RetryAfter, maxOverloadGap), answer.IsOverloaded
-		if answer.IsOverloaded {
-			a.recordOverload(now, request, now.Sub(tried.sendTime))
+		if latency := now.Sub(tried.sendTime); answer.IsOverloaded || answer.RetryAfter > 0 && latency > maxRejectionLatency { // Full links also cause 503.
+			a.recordOverload(now, request, latency)
 		}
 	case AnswerVerified, AnswerFailed, AnswerUnproven:
 	}

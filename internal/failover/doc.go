@@ -28,12 +28,16 @@
 // # Budget
 //
 // Every request after a payment's first draws on a budget, which prompt payments refill, so hedges become rare when the
-// whole network is slow. Without budget, a payment has one request at a time, and at most one a second. After a 429 or
-// 503 it then also waits for Retry-After, up to 4 s, except that a 503 keeps it from no other gateway that has been
+// whole network is slow. Without budget, a payment has one request at a time, and at most one a second, or after a 429
+// one whenever its age has doubled. After a 429 or 503
+// it then also waits for Retry-After, up to 4 s, except that a 503 keeps it from no other gateway that has been
 // delivering. A payment that has drawn 8 requests, in all of its submissions, leaves half of the initial budget and
 // reserve to the others.
 //
 // Once three gateways have answered 429, requests after a payment's first wait while the payers that were declined or
 // repeated in the last second outnumber the verified payments. A gateway that has answered no 429 still gets those
-// requests while it shows spare capacity, or while the budget lasts and no silence suggests full links.
+// requests while it shows spare capacity, or while the budget lasts and no silence suggests full links. Once three
+// gateways have taken over 250 ms for a 429 or 503, the links are full, and those exceptions end.
+//
+// Hedges, and retries after 2 s, have a low priority, which a gateway near its limit declines first.
 package failover

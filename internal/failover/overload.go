@@ -16,6 +16,8 @@ const (
 	// minOverloadedGateways, or all of a shorter list, must have reported an overload within overloadDuration. One or two can be faulty.
 	minOverloadedGateways = 3
 	overloadDuration      = 5 * time.Second
+	// A gateway rejects a request at once, so a rejection that takes over maxRejectionLatency has waited in a queue.
+	maxRejectionLatency = retryDelay
 	// The counts cover overloadWindow, and expire in steps of expiryInterval.
 	overloadWindow = time.Second
 	expiryInterval = overloadWindow / 16
@@ -23,16 +25,17 @@ const (
 
 type overloadMeter struct {
 	// payerTimes holds the latest decline or repetition of each payer that has had no verified payment since.
-	payerTimes     map[payment.Address]time.Time
-	gatewayTimes   map[int]time.Time
-	verifiedTimes  []time.Time
-	expiryTime     time.Time
-	failureTime    time.Time // of the latest answer without a verified outcome
-	slowReportTime time.Time // of the latest report that took over half of the hedge delay
+	payerTimes    map[payment.Address]time.Time
+	gatewayTimes  map[int]time.Time
+	verifiedTimes []time.Time
+	expiryTime    time.Time
+	failureTime   time.Time // of the latest answer without a verified outcome
+	// slowTimes holds the latest rejection of each gateway that took over maxRejectionLatency.
+	slowTimes map[int]time.Time
 }
 
 func newOverloadMeter() overloadMeter {
-	return overloadMeter{payerTimes: map[payment.Address]time.Time{}, gatewayTimes: map[int]time.Time{}}
+	return overloadMeter{payerTimes: map[payment.Address]time.Time{}, gatewayTimes: map[int]time.Time{}, slowTimes: map[int]time.Time{}}
 }
 
 func (m *overloadMeter) dropExpired(now time.Time) {
@@ -42,6 +45,7 @@ func (m *overloadMeter) dropExpired(now time.Time) {
 	m.expiryTime = now
 	maps.DeleteFunc(m.payerTimes, func(_ payment.Address, at time.Time) bool { return now.Sub(at) > overloadWindow })
 	maps.DeleteFunc(m.gatewayTimes, func(_ int, at time.Time) bool { return now.Sub(at) > overloadDuration })
+	maps.DeleteFunc(m.slowTimes, func(_ int, at time.Time) bool { return now.Sub(at) > overloadDuration })
 	for len(m.verifiedTimes) > 0 && now.Sub(m.verifiedTimes[0]) > overloadWindow {
 		m.verifiedTimes = m.verifiedTimes[1:]
 	}
@@ -60,7 +64,7 @@ func (a *Attempt) isRetryHeld(now time.Time, gateway int) bool {
 		clear(meter.gatewayTimes)
 	}
 	return len(meter.gatewayTimes) >= min(minOverloadedGateways, len(t.gateways)) && len(meter.payerTimes) > len(meter.verifiedTimes)+1 &&
-		!t.mayHaveRoom(now, gateway) && !a.isBudgetedFailover(now, gateway)
+		(t.areLinksFull() || !t.mayHaveRoom(now, gateway) && !a.isBudgetedFailover(now, gateway))
 }
 
 // isBudgetedFailover reports whether the budget pays for a request to a gateway without a report, while no silence suggests full links.
@@ -93,13 +97,18 @@ func (t *Terminal) isAnyGatewaySilent(now time.Time) bool {
 // suspectsFullLinks reports whether a gateway is silent. One that has never answered counts only if a report of the overload
 // was slow too. Otherwise it is more likely down than behind a full link.
 func (t *Terminal) suspectsFullLinks(now time.Time) bool {
-	hasSlowReport := t.overload.hasSlowReport(now)
+	hasSlowReport := len(t.overload.slowTimes) > 0
 	for gateway := range t.gateways {
 		if (hasSlowReport || !t.gateways[gateway].answerTime.IsZero()) && t.isSilent(now, gateway) {
 			return true
 		}
 	}
-	return false
+	return t.areLinksFull()
+}
+
+// areLinksFull reports whether the rejections of several gateways have waited in queues. Every further request then displaces useful traffic.
+func (t *Terminal) areLinksFull() bool {
+	return len(t.overload.slowTimes) >= min(minOverloadedGateways, len(t.gateways))
 }
 
 // mayHaveRoom reports whether only other gateways have reported an overload, while gateway has no open request or has just delivered
@@ -114,15 +123,11 @@ func (t *Terminal) mayHaveRoom(now time.Time, gateway int) bool {
 // next two while the best has never answered, because it can be down.
 func (t *Terminal) chooseTrialGateway(now time.Time) int {
 	for _, gateway := range t.GetBestGateways(coldFanout) {
-		if !t.gateways[gateway].answerTime.IsZero() || t.overload.hasSlowReport(now) || t.mayHaveRoom(now, gateway) {
+		if !t.gateways[gateway].answerTime.IsZero() || len(t.overload.slowTimes) > 0 || t.mayHaveRoom(now, gateway) {
 			return gateway
 		}
 	}
 	return int(t.ranking[0])
-}
-
-func (m *overloadMeter) hasSlowReport(now time.Time) bool {
-	return now.Sub(m.slowReportTime) <= overloadDuration
 }
 
 // SetPayer names the payer of the payment. Call it before the first Poll.
@@ -132,8 +137,8 @@ func (a *Attempt) SetPayer(payer payment.Address) { a.payer = payer }
 func (a *Attempt) recordOverload(now time.Time, request Request, latency time.Duration) {
 	if a.probeRank == 0 || request.Number != 1 {
 		a.terminal.overload.payerTimes[a.payer], a.terminal.overload.gatewayTimes[request.Gateway] = now, now
-		if latency > a.terminal.hedgeDelay/2 {
-			a.terminal.overload.slowReportTime = now
+		if latency > maxRejectionLatency {
+			a.terminal.overload.slowTimes[request.Gateway] = now
 		}
 	}
 }

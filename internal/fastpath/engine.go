@@ -44,7 +44,6 @@ type Gateway interface {
 	RecordEntries(now time.Time, payments []lane.Payment)
 	SetVerificationDelay(delay time.Duration)
 	RecordImpairment(now time.Time, laneIndex int)
-	RecordPacedTick(now time.Time)
 	RecordRoundTimeout()
 	RecordOutage(now time.Time, isOutage bool)
 	IsLaneIdle(laneIndex int) bool

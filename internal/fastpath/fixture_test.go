@@ -45,7 +45,6 @@ func newFixture(t *testing.T) *fixture {
 		Batcher: payments, VoidBatcher: batcher.NewVoidBatcher(payments, nil),
 		Gateway: gateway.New(gateway.Config{
 			Members: f.Members, Actions: &f.Actions, Ledger: f.Ledger, Voter: f.Voter, Tracker: f.Tracker, Watcher: f.Watcher, Activity: activity,
-			MeasureLateShare: func(time.Time) float64 { return 0 },
 		}, nil),
 		Attestor: attestation.NewAttestor(attestation.Config{Members: f.Members, Actions: &f.Actions, Watcher: f.Watcher}),
 	}, Env{

@@ -101,8 +101,8 @@ type pendingCheck struct {
 	queuedAt time.Time
 }
 
-// measureVerificationDelay returns the age of the oldest pendingCheck, or 0.
-func (e *Engine) measureVerificationDelay(now time.Time) (delay time.Duration) {
+// MeasureVerificationDelay returns the age of the oldest pendingCheck, or 0.
+func (e *Engine) MeasureVerificationDelay(now time.Time) (delay time.Duration) {
 	for _, epoch := range e.epochs {
 		for index := range epoch.lanes {
 			if checks := epoch.lanes[index].verifying; len(checks) > 0 {

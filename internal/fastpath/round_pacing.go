@@ -33,7 +33,7 @@ func (e *Engine) isRoundPaced(now time.Time) bool {
 	}
 	pacing.isTickSkipped = pacing.interval > tick && now.Sub(e.rounds.ranAt) < pacing.interval-tick/2 && !e.isRefreshDue(now)
 	if pacing.isTickSkipped {
-		e.gateway.RecordPacedTick(now)
+		e.gateway.RecordRoundTimeout()
 	}
 	return pacing.isTickSkipped
 }

@@ -132,7 +132,7 @@ func (e *Engine) runRound(now time.Time) {
 	e.sendStatus(now)
 	e.relayBatches(now)
 	e.config.Attestor.Tick(now)
-	e.gateway.SetVerificationDelay(e.measureVerificationDelay(now) + e.measureSealingPause(now))
+	e.gateway.SetVerificationDelay(e.MeasureVerificationDelay(now) + e.measureSealingPause(now))
 	e.gateway.RecordOutage(now, e.detector.GetCondition() == peerhealth.RoundsFailing)
 	e.gateway.Tick(now, rounds.isStalled)
 }

@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/membership"
@@ -21,20 +23,15 @@ const (
 	overdueTimeouts = 3
 	// The lanes are full while they carry fullLaneShare of the genesis caps, which is above the peak load.
 	fullLaneShare = 2.0 / 3
-	// The genesis caps are twice the peak load.
-	peakLaneShare = 1.0 / 2
-	// The lanes are also full if the statuses of too many members wait in queues. Above the peak rate of final payments, maxLateShare protects
-	// the slowest validators. Up to it, the limit is maxFaultyLateShare, which the faulty ones cannot reach. Below half
-	// of it, the cause is a fault that declines would not relieve, such as slow disks.
-	maxLateShare, maxFaultyLateShare = 1.0 / 10, 1.0 / 3
+	// Below minCongestingRate entries per second, the statuses cause most of the work, so declines would not relieve the network.
+	minCongestingRate = 100
 	// maxLaneUtilization is the share of their caps up to which avoiding other lanes may fill the remaining ones.
 	maxLaneUtilization = 0.85
 	// Congestion ends congestionHoldTime after its last sign.
 	congestionHoldTime = 2 * time.Second
 	rateWindow         = 400 * time.Millisecond
-	// minPauseDuration between two ticks is a pause, unless the previous interval was as long. With pending payments
-	// the replica skips no tick, and minBusyPauseDuration applies, which exceeds the timeout of a round.
-	minPauseDuration, minBusyPauseDuration = 700 * time.Millisecond, 450 * time.Millisecond
+	// A delay of the lanes counts once it has lasted for standingTickCount ticks.
+	standingTickCount = 4
 	// congestedRetryInterval exceeds batcher.MaxQueueTime, so that a payment waits in one lane at a time.
 	congestedRetryInterval = batcher.MaxQueueTime + 200*time.Millisecond
 	// retriesPerEntry lets the rate at which a backlog drains grow until the lanes are full.
@@ -44,11 +41,11 @@ const (
 type congestion struct {
 	endsAt, lanesFullAt time.Time
 	areLanesFull        bool
-	// resumedAt is the end of the latest pause, and tickInterval the time before the latest tick.
-	resumedAt    time.Time
-	tickInterval time.Duration
-	hadPending   bool      // at the latest tick
-	pacedAt      time.Time // of the latest RecordPacedTick
+	// queuedTimes holds, during a tick, how long the payments that are half overdue have waited for an entry.
+	queuedTimes []time.Duration
+	// laneDelays holds the latest ticks. The least one counts, because a pause of this process inflates the first ticks after it.
+	laneDelays [standingTickCount]time.Duration
+	tickCount  int
 	// These are moving sums over rateWindow: all entries, and all final payments, which a flooding batcher cannot inflate.
 	recentLaneEntryCount, recentFinalCount float64
 }
@@ -63,12 +60,6 @@ func (g *Gateway) RecordEntries(now time.Time, payments []lane.Payment) {
 
 // RecordFinal notes that a payment of any gateway has become final.
 func (g *Gateway) RecordFinal() { g.congestion.recentFinalCount++ }
-
-// RecordPacedTick notes a tick of the replica in which pacing permits no round, and so no Tick. The process was not paused at now.
-func (g *Gateway) RecordPacedTick(now time.Time) {
-	g.congestion.pacedAt = now
-	g.RecordRoundTimeout()
-}
 
 // getLaneCapacity returns the most entries of one lane in rateWindow.
 func getLaneCapacity(members *membership.Configuration) float64 {
@@ -100,44 +91,30 @@ func (c *congestion) getOverdueTime(now time.Time, timeout time.Duration) time.D
 	return overdueTimeouts * timeout
 }
 
-// recordTick takes the counts of the pending payments that are not blocked, and reports whether they have a queue delay.
-func (c *congestion) recordTick(now time.Time, elapsed time.Duration, config *Config, pendingCount, overdueCount int) (hasLaneDelay bool) {
-	// After a late tick, the sums cover more than rateWindow.
-	windowCount := 1.0
-	if c.tickInterval > 0 && elapsed > c.tickInterval+maxTickWeight {
-		windowCount += (elapsed - c.tickInterval).Seconds() / rateWindow.Seconds()
+// recordTick returns delays with that of the lanes. pendingCount excludes the blocked payments.
+func (c *congestion) recordTick(now time.Time, elapsed time.Duration, members *membership.Configuration, delays admission.Delays, pendingCount int, maxQueuedTime time.Duration) admission.Delays {
+	// The sums now cover rateWindow and elapsed, so the entries of a pause, which arrive together, fill no lane.
+	decay := rateWindow.Seconds() / (rateWindow + elapsed).Seconds()
+	c.recentLaneEntryCount, c.recentFinalCount = decay*c.recentLaneEntryCount, decay*c.recentFinalCount
+	if c.recentLaneEntryCount < minCongestingRate*rateWindow.Seconds() && !c.wereLanesFull(now) {
+		delays[admission.ResourceLinks], delays[admission.ResourceSample] = 0, 0
 	}
-	capacity := windowCount * float64(config.Members.LaneCount) * getLaneCapacity(config.Members)
-	laneShare, maxShare := c.recentLaneEntryCount/capacity, maxFaultyLateShare
-	if c.recentFinalCount >= peakLaneShare*capacity {
-		maxShare = maxLateShare
-	}
-	areLinksFull := laneShare >= peakLaneShare/2 && config.MeasureLateShare(now) > maxShare
-	wasPaused := c.detectPause(now, elapsed, pendingCount > 0)
-	// The entries of a pause arrive together, and fill no lane.
-	if c.areLanesFull = (areLinksFull || laneShare >= fullLaneShare) && (c.areLanesFull || !wasPaused); c.areLanesFull {
+	// A second entry would wait in the same queues of the links and the processors.
+	c.areLanesFull = c.recentLaneEntryCount >= fullLaneShare*float64(members.LaneCount)*getLaneCapacity(members) ||
+		delays.GetNetworkDelay() > admission.TargetDelay
+	if c.areLanesFull {
 		c.lanesFullAt = now
 	}
-	decay := 1 - min(1, elapsed.Seconds()/rateWindow.Seconds())
-	c.recentLaneEntryCount, c.recentFinalCount = decay*c.recentLaneEntryCount, decay*c.recentFinalCount
-	if wasPaused {
-		return false
+	var laneDelay time.Duration
+	if index := len(c.queuedTimes) - 1 - int(minOverdueCount*members.CountRepresentedGateways()) - pendingCount/overdueDivisor; index >= 0 {
+		slices.Sort(c.queuedTimes)
+		laneDelay = time.Duration(float64(admission.TargetDelay) * c.queuedTimes[index].Seconds() / maxQueuedTime.Seconds())
 	}
-	if hasLaneDelay = areLinksFull || overdueCount > int(minOverdueCount*config.Members.CountRepresentedGateways())+pendingCount/overdueDivisor; hasLaneDelay {
+	c.laneDelays[c.tickCount%standingTickCount], c.queuedTimes = laneDelay, c.queuedTimes[:0]
+	c.tickCount++
+	delays[admission.ResourceLanes] = slices.Min(c.laneDelays[:])
+	if slices.Max(delays[:admission.ResourceProcessors]) > admission.TargetDelay {
 		c.endsAt = now.Add(congestionHoldTime)
 	}
-	return hasLaneDelay
-}
-
-// detectPause reports whether this process was paused within congestionHoldTime. Its payments and the statuses are then late without any queue.
-func (c *congestion) detectPause(now time.Time, elapsed time.Duration, hasPending bool) bool {
-	gap := min(elapsed, now.Sub(c.pacedAt).Abs())
-	isFirstGap := func(minDuration time.Duration) bool {
-		return gap >= minDuration && c.tickInterval > 0 && c.tickInterval < minDuration
-	}
-	if isFirstGap(minPauseDuration) || c.hadPending && isFirstGap(minBusyPauseDuration) {
-		c.resumedAt = now
-	}
-	c.tickInterval, c.hadPending = elapsed, hasPending
-	return now.Sub(c.resumedAt).Abs() < congestionHoldTime
+	return delays
 }

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
@@ -54,10 +57,10 @@ func TestOverdueTimeOfFullLanesDoesNotFollowTheMeasuredDelay(t *testing.T) {
 	f.router.medianDelay = maxTimeout / 2
 	f.submitBacklog(2 * minOverdueCount)
 	f.runWithFullLanes(overdueTime)
-	if limit := f.controller.limit; limit != maxTrackedPayments {
+	if limit := f.controller.Limit; limit != maxTrackedPayments {
 		t.Fatalf("the limit is %g before a payment is overdue, expected %d", limit, maxTrackedPayments)
 	}
-	if f.runWithFullLanes(validatortest.TickInterval); !f.isNewPaymentDeclined() {
+	if f.runWithFullLanes(standingTickCount * validatortest.TickInterval); !f.isNewPaymentDeclined() {
 		t.Error("a payment is admitted behind overdue ones")
 	}
 }
@@ -70,26 +73,52 @@ func TestSlowEntriesBelowThePeakLoadCauseNoDecline(t *testing.T) {
 	}
 }
 
-func TestLateStatusesLowerTheLimitOnlyUnderLoad(t *testing.T) {
-	for _, test := range []struct {
-		entryShare, finalShare, lateShare float64 // the first two are of the peak rate
-		isDeclined                        bool
-	}{{0.4, 0.4, 1, false}, {0.9, 0.9, 0.3, false}, {0.9, 0.9, 0.4, true}, {1.2, 1.2, 0.1, false}, {1.2, 1.2, 0.2, true}, {1.2, 0.9, 0.2, false}} {
+func TestQueueDelayOfTheLinksLowersTheLimitAndPostponesRetries(t *testing.T) {
+	f := newFixture(t)
+	backlog := f.submitBacklog(minOverdueCount)
+	f.SetQueueDelays(admission.Delays{admission.ResourceLinks: admission.TargetDelay})
+	f.runFor(2 * validatortest.TickInterval)
+	require.EqualValues(t, maxTrackedPayments, f.controller.Limit)
+	f.SetQueueDelays(admission.Delays{admission.ResourceLinks: 3 * time.Second})
+	f.countForwards(backlog[0])
+	f.runFor(validatortest.TickInterval)
+	require.EqualValues(t, maxTrackedPayments, f.controller.Limit, "limit in an idle network")
+	f.RecordEntries(f.Now, make([]lane.Payment, minCongestingRate))
+	f.runFor(3 * time.Second)
+	require.Zero(t, f.countForwards(backlog[0]))
+	require.True(t, f.isNewPaymentDeclined())
+}
+
+func TestPauseOfTheGatewayIsNoQueueDelay(t *testing.T) {
+	for _, pause := range []time.Duration{350 * time.Millisecond, 650 * time.Millisecond, 2 * time.Second} {
 		f := newFixture(t)
-		f.submitBacklog(minOverdueCount)
-		f.lateShare = test.lateShare
-		peakCount := peakLaneShare * validatortest.LaneCount * getLaneCapacity(f.config.Members)
-		f.congestion.recentLaneEntryCount, f.congestion.recentFinalCount = test.entryShare*peakCount, test.finalShare*peakCount
-		if f.runFor(validatortest.TickInterval); f.isNewPaymentDeclined() != test.isDeclined {
-			t.Errorf("isDeclined is %t in the case %+v", !test.isDeclined, test)
+		peakRate := float64(f.config.Members.LaneCount) * getLaneCapacity(f.config.Members) / 2 / rateWindow.Seconds()
+		runTick := func(elapsed time.Duration) {
+			f.Now = f.Now.Add(elapsed)
+			f.congestion.recentLaneEntryCount += peakRate * elapsed.Seconds()
+			f.Tick(f.Now, false)
+			require.False(t, f.congestion.wereLanesFull(f.Now), "pause of %v", pause)
+			require.EqualValues(t, maxTrackedPayments, f.controller.Limit, "pause of %v", pause)
 		}
+		for range 50 {
+			runTick(validatortest.TickInterval)
+		}
+		f.submitBacklog(2 * minOverdueCount)
+		for _, elapsed := range []time.Duration{pause, validatortest.TickInterval, validatortest.TickInterval} {
+			runTick(elapsed)
+		}
+		for range 20 { // Paced rounds are no pauses (KB230).
+			f.Now = f.Now.Add(700 * time.Millisecond)
+			f.Tick(f.Now, false)
+		}
+		require.True(t, f.isNewPaymentDeclined(), "the payments still have no entry")
 	}
 }
 
 func TestEntryFreesItsShareOfTheLimit(t *testing.T) {
 	f := newFixture(t)
 	backlog := f.submitBacklog(2 * minOverdueCount)
-	f.runFor(overdueTimeouts*initialTimeout + 2*validatortest.TickInterval)
+	f.runFor(overdueTimeouts*initialTimeout + (1+standingTickCount)*validatortest.TickInterval)
 	hedged := f.CreatePayment(validatortest.WalletCount - 2)
 	f.AddEntry(1, hedged, snow.Voted)
 	if f.submitPayment(hedged); f.takeOnlyReply().Decline != DeclineOverloaded {
@@ -107,7 +136,7 @@ func TestFullLanesGetNoSecondEntryOfASlowPayment(t *testing.T) {
 	f := newFixture(t)
 	f.submitBacklog(2 * minOverdueCount)
 	f.runWithFullLanes(time.Second)
-	f.controller.limit = maxTrackedPayments
+	f.controller.Limit = maxTrackedPayments
 	f.TakeRecipients(wire.KindForward)
 	spend := f.CreatePayment(validatortest.WalletCount - 1)
 	f.submitPayment(spend)

@@ -29,15 +29,9 @@
 //
 // One controller limits the payments that wait for an entry (controller.go). It admits a new payment while fewer than
 // the limit have that payment's priority or a higher one. Each blocked payment also admits one earlier payment of its
-// payer. The limit falls while there is a queue delay, and rises otherwise. There are three kinds of queue delay:
-//
-//   - The lanes are delayed if over a quarter of the pending payments have had no entry for three retry timeouts, or
-//     for 400 ms while the lanes or links are full. The limit can then fall to 2.
-//   - The links are delayed if the statuses of a tenth of the sample stay late while more payments become final than
-//     the peak rate of the genesis. From half of that rate in entries, a third must be late, which the faulty
-//     validators cannot cause (reads/congestion.go). The limit can then fall to 2.
-//   - The processors are delayed if ticks, verifications or the Go scheduler stay late, or if the event loop has more
-//     input than an iteration takes. The limit can then fall to 16.
+// payer. Package admission derives the limit from the queue delay. The gateway measures the delay of the lanes
+// (congestion.go), which reaches its target if over a quarter of the pending payments have had no entry for three retry
+// timeouts, or for 400 ms while the lanes or the network are full. The delay of the network is added to each retry timeout.
 //
 // Blocked payments and slow rounds do not count as a queue delay. While the lanes have spare capacity, neither does a
 // payment that waits for an earlier one of its payer.

@@ -46,7 +46,7 @@ func (g *Gateway) selectRanking(tracked *trackedPayment) *rankedPayments {
 // checkLimits returns OverloadNone if one more pending payment is within maxTrackedPayments and the admission limit.
 // At maxTrackedPayments, it evicts a payment that ranks below candidate, which must be tracked.
 func (g *Gateway) checkLimits(candidate *lane.Payment, priority payerchain.Priority) Overload {
-	added, overload := g.byID[candidate.ID], g.controller.checkLimit(priority)
+	added, overload := g.byID[candidate.ID], g.controller.checkLimit(priority, 1)
 	if overload != OverloadNone && g.acquireReserve(added, priority) {
 		overload = OverloadNone
 	}

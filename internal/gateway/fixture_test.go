@@ -22,7 +22,6 @@ type fixture struct {
 	interims []Reply
 	// outdatedAddress is the one account that is not current.
 	outdatedAddress payment.Address
-	lateShare       float64
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -32,7 +31,6 @@ func newFixture(t *testing.T) *fixture {
 		Voter: f.Voter, Tracker: f.Tracker, Watcher: f.Watcher, Activity: &payerchain.Activity{},
 	}
 	config.IsAccountCurrent = func(_ time.Time, address payment.Address) bool { return address != f.outdatedAddress }
-	config.MeasureLateShare = func(time.Time) float64 { return f.lateShare }
 	f.OnEntry = config.Activity.RecordEntry
 	f.startGateway(config)
 	return f

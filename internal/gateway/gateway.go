@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
@@ -44,8 +45,6 @@ type Config struct {
 	Activity *payerchain.Activity
 	// IsAccountCurrent reports whether the Tracker has every payment of an account that was final well before requestedAt.
 	IsAccountCurrent func(requestedAt time.Time, address payment.Address) bool
-	// MeasureLateShare returns the share of the sample whose statuses pass a standing queue.
-	MeasureLateShare func(now time.Time) float64
 }
 
 // Gateway tracks the payments that terminals have submitted to this validator.
@@ -87,7 +86,9 @@ func New(config Config, onReply func(Reply)) *Gateway {
 	return &Gateway{
 		config: config, onReply: onReply, router: newRouter(config.Members.LaneCount, config.Members.CountRepresentedGateways()),
 		byID: map[payment.ID]*trackedPayment{}, payers: map[payment.Address]pendingPayer{}, exemptions: map[exemption]bool{},
-		chains: payerchain.NewCache(config.Ledger, config.Tracker, config.Voter, config.Members.LaneCount), controller: admissionController{limit: maxTrackedPayments, overload: OverloadLanes},
+		chains: payerchain.NewCache(config.Ledger, config.Tracker, config.Voter, config.Members.LaneCount), controller: admissionController{
+			Controller: admission.NewController(maxTrackedPayments, len(config.Members.Validators), config.Members.CountRepresentedGateways()),
+		},
 		collector: attestation.NewCollector(attestation.CollectorConfig{
 			Members: config.Members, Self: config.Self, Keyring: config.Keyring, Actions: config.Actions, GetHeader: config.Ledger.GetHeader,
 		}),
@@ -99,13 +100,14 @@ func (g *Gateway) CountTracked() int { return len(g.byID) }
 
 // Submit handles a terminal's request. Submitting one payment again is idempotent.
 func (g *Gateway) Submit(now time.Time, submission Submission) {
-	g.controller.hasBacklog = submission.HasBacklog
 	if submission.IsObservation || submission.IsFollowUp {
 		g.observePayment(now, &submission)
 		return
 	}
 	if submission.Void == nil {
-		g.trackSubmission(now, submission)
+		if !g.shedSubmission(&submission) {
+			g.trackSubmission(now, submission)
+		}
 	} else if void := (unconfirmedVoid{submission, now}); !g.submitVoid(now, void) {
 		g.unconfirmedVoids = append(g.unconfirmedVoids, void)
 	}
@@ -141,14 +143,15 @@ func (g *Gateway) trackSubmission(now time.Time, submission Submission) {
 // Tick retries, answers and drops payments. The caller invokes it after each round.
 // isStalled tells that the rounds decide nothing at present, so that another lane helps only against a withheld batch.
 func (g *Gateway) Tick(now time.Time, isStalled bool) {
-	elapsed := min(max(now.Sub(g.tickedAt), 0), time.Second)
+	interval := min(max(now.Sub(g.tickedAt), 0), maxTrackingTime)
+	elapsed := min(interval, time.Second)
 	g.tickCount, g.tickedAt = g.tickCount+1, now
 	g.router.addRetryBudget(retriesPerSecond * g.config.Members.CountRepresentedGateways() * elapsed.Seconds())
 	g.router.slowTickCount = max(g.router.slowTickCount-1, 0)
 	g.chains.ResetChains()
 	g.retryUnconfirmedVoids(now)
 	g.lateness.overdueCount = 0
-	queuedCount, pendingCount, overdueCount := g.controller.countQueued(payerchain.PriorityBlocked+1), 0, 0
+	queuedCount, pendingCount := g.controller.countQueued(payerchain.PriorityBlocked+1), 0
 	maxQueuedTime := g.congestion.getOverdueTime(now, g.router.getTimeout())
 	var stalledLanes uint64
 	if isStalled {
@@ -176,8 +179,8 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 		default:
 			g.followEntries(now, tracked, stalledLanes)
 			if tracked.priority != payerchain.PriorityBlocked {
-				if pendingCount++; g.isOverdue(now, tracked, maxQueuedTime) {
-					overdueCount++
+				if pendingCount++; g.isOverdue(now, tracked, maxQueuedTime/2) {
+					g.congestion.queuedTimes = append(g.congestion.queuedTimes, now.Sub(tracked.route.startedAt))
 				}
 			}
 		}
@@ -193,8 +196,8 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	})
 	g.sendFirstRequests(now)
 	g.collector.FinishMeasurements(now)
-	hasLaneDelay := g.congestion.recordTick(now, elapsed, &g.config, pendingCount, overdueCount)
-	g.controller.adjustLimit(elapsed, queuedCount, hasLaneDelay)
+	delays := g.congestion.recordTick(now, interval, g.config.Members, g.controller.delays, pendingCount, maxQueuedTime)
+	g.controller.AdjustLimit(elapsed, queuedCount, delays)
 	g.router.neededLaneCount = g.congestion.countNeededLanes(g.config.Members)
 }
 

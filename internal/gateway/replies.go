@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/attestation"
+	"voltra.dev/voltra/internal/payerchain"
 	"voltra.dev/voltra/payment"
 )
 
@@ -101,9 +102,13 @@ func (g *Gateway) answerRequest(now time.Time, tracked *trackedPayment, waiting 
 
 // declinePayment ends the submissions of a payment. Its observations go on, because another gateway can have admitted it.
 func (g *Gateway) declinePayment(tracked *trackedPayment, decline Decline, overload Overload) {
+	isAtLimit := overload != OverloadNone && g.controller.checkLimit(payerchain.PriorityBlocked+1, 1) != OverloadNone
+	if isAtLimit {
+		g.controller.RecordDecline()
+	}
 	tracked.removeRequests(func(waiting *request) bool {
 		if !waiting.isObservation {
-			g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.candidate.ID}, Decline: decline, Overload: overload})
+			g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.candidate.ID}, Decline: decline, Overload: overload, IsAtLimit: isAtLimit})
 		}
 		return !waiting.isObservation
 	})

@@ -84,7 +84,7 @@ func TestDeclinedSubmissionEndsNoObservation(t *testing.T) {
 	spend := f.CreatePayment(1)
 	f.AddEntry(0, spend, snow.Preferred)
 	f.observeUnsigned(spend, time.Second)
-	f.controller.limit = 0
+	f.controller.Limit = 0
 	f.submitPayment(spend)
 	require.Equal(t, DeclineOverloaded, f.takeOnlyReply().Decline)
 	f.DecidePayment(1, spend)

@@ -18,8 +18,8 @@ func TestLoadSheddingStartsAtTheDocumentedTime(t *testing.T) {
 		f := newFixture(t)
 		f.submitBacklog(2 * minOverdueCount)
 		runFor(f, sheddingTime)
-		require.EqualValues(t, maxTrackedPayments, f.controller.limit, "limit after %v", sheddingTime)
-		runFor(f, validatortest.TickInterval)
-		require.True(t, f.isNewPaymentDeclined(), "no decline one tick after %v", sheddingTime)
+		require.EqualValues(t, maxTrackedPayments, f.controller.Limit, "limit after %v", sheddingTime)
+		runFor(f, 4*validatortest.TickInterval)
+		require.True(t, f.isNewPaymentDeclined(), "no decline four ticks after %v", sheddingTime)
 	}
 }

@@ -5,7 +5,7 @@ import "voltra.dev/voltra/internal/payerchain"
 // hasReserve reports whether the reserve has room for a payment that higher priorities keep from the limit.
 func (c *admissionController) hasReserve(priority payerchain.Priority) bool {
 	lowerCount := c.countQueued(payerchain.PriorityBlocked+1) - c.countQueued(priority+1)
-	return float64(max(c.reserveCount, lowerCount)) < c.limit/payerchain.ReserveDivisor
+	return float64(max(c.reserveCount, lowerCount)) < c.Limit/payerchain.ReserveDivisor
 }
 
 // acquireReserve reports whether a reserve admits tracked, which must not be counted yet.
@@ -20,6 +20,6 @@ func (g *Gateway) acquireReserve(tracked *trackedPayment, priority payerchain.Pr
 		return tracked.usesReserve
 	}
 	_, hasAccount := g.config.Tracker.GetAccount(&candidate.Payer)
-	tracked.usesVoidReserve = hasAccount && g.findRival(candidate) == nil && float64(g.controller.voidReserveCount) < g.controller.limit/payerchain.ReserveDivisor
+	tracked.usesVoidReserve = hasAccount && g.findRival(candidate) == nil && float64(g.controller.voidReserveCount) < g.controller.Limit/payerchain.ReserveDivisor
 	return tracked.usesVoidReserve
 }

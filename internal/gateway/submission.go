@@ -31,8 +31,8 @@ type Submission struct {
 	SpendProof *attestation.SpendProof
 	// IsFollowUp asks for the outcome of a payment that was submitted here before. It neither admits Payment nor prolongs its tracking.
 	IsFollowUp bool
-	// HasBacklog tells that work waited too long for this validator's processors at the last tick.
-	HasBacklog bool
+	// IsLowPriority marks a hedge or a late retry, which gets only admission.LowPriorityShare of the limit.
+	IsLowPriority bool
 }
 
 // Reply answers a Submission.
@@ -54,7 +54,9 @@ type Reply struct {
 	IsAbandoned bool
 	Decline     Decline
 	// Overload is the cause of a DeclineOverloaded by the admission limit.
-	Overload     Overload
+	Overload Overload
+	// IsAtLimit tells that payments which are not blocked fill that limit, so the decline says something about the next payment too.
+	IsAtLimit    bool
 	Attestations []payment.Attestation
 	// Stages is set in the first complete reply about a final payment that this gateway forwarded and that had no rival.
 	Stages *Stages

@@ -28,8 +28,8 @@ const (
 	maxQueuedResponses = 64
 	// With over maxUnwrittenQueries, the filter keeps the further requests of a connection undecoded.
 	maxUnwrittenQueries = 512
-	// An HTTP/2 connection whose input has had a backlog for maxInputBacklogTime gets only rejections until that has drained.
-	maxInputBacklogTime = 100 * time.Millisecond
+	// An HTTP/2 connection whose input has had a backlog for maxLowPriorityBacklogTime passes no hedge until that has drained.
+	maxLowPriorityBacklogTime = 2 * readInterval
 )
 
 type connectionKey struct{}
@@ -65,7 +65,9 @@ type bufferedConnection struct {
 	// writePermits has one element for each small body that streamWriter is writing.
 	writePermits chan struct{}
 	isProxy      bool
-	throttle     connectionThrottle
+	window       submissionWindow
+	// overrunAt is when the backlog of the input last exceeded getMaxBacklogTime, or nil.
+	overrunAt atomic.Pointer[time.Time]
 	// isFiltered tells that the HTTP/2 filter has answered a request, so the handler leaves rejectSubmission to it.
 	isFiltered atomic.Bool
 
@@ -102,14 +104,6 @@ func getConnection(request *http.Request) *bufferedConnection {
 	return connection
 }
 
-// rejectSubmission counts one submission, and reports whether it must be rejected unread. One goroutine reads the
-// requests of a connection in order, so only quick rejections shorten the wait of those in its socket.
-func (c *bufferedConnection) rejectSubmission(observed *saturation) bool {
-	now := time.Now()
-	return c.isHTTP2.Load() && c.input.getBacklogTime() > maxInputBacklogTime && !observed.pauses.isDraining(now) ||
-		c.throttle.rejectSubmission(now, observed.hasBacklog.Load())
-}
-
 // hasQueryBacklog is h2filter.Config.HasBacklog. It applies to a trusted proxy too, because every body would wait behind those responses.
 func (c *bufferedConnection) hasQueryBacklog() bool {
 	unwrittenCount := c.unwrittenQueryCount.Load()
@@ -131,6 +125,10 @@ func (c *bufferedConnection) Read(buffer []byte) (int, error) {
 	if c.reader.Buffered() == 0 {
 		if c.submissionCount.Load() >= busySubmissionCount {
 			time.Sleep(readInterval - time.Since(c.input.drainedAt))
+		}
+		// Votes and admitted requests run first. A burst waits in the socket, where it can still be rejected cheaply.
+		if c.input.getBacklogTime() > 0 && (c.requestCount.Load() >= busySubmissionCount || c.wasOverrun(time.Now())) {
+			runtime.Gosched()
 		}
 		for c.queuedCount.Load() > maxQueuedResponses {
 			<-c.dequeued // If the client does not read, writeOutput fails, which ends every response.

@@ -3,48 +3,9 @@ package httplimit
 import (
 	"io"
 	"net/http"
-	"runtime"
 	"sync/atomic"
 	"time"
 )
-
-// A rejection waits in three queues: the socket of its connection, the run queue of the Go scheduler, and the
-// HTTP/2 server's queue of frames to write. A tick waits in none, because an expired timer runs first.
-
-// runQueueProbe measures how long a goroutine waits at the end of the scheduler's global queue.
-// Its owner serializes the calls. The zero value is ready.
-type runQueueProbe struct {
-	startedAt time.Time
-	// result is nil unless a measurement has started and its result was not taken.
-	result chan time.Duration
-}
-
-// startProbe does nothing while the previous result is outstanding.
-func (p *runQueueProbe) startProbe() {
-	if p.result != nil {
-		return
-	}
-	startedAt, result := time.Now(), make(chan time.Duration, 1)
-	p.startedAt, p.result = startedAt, result
-	go func() {
-		runtime.Gosched() // A new goroutine would run next.
-		result <- time.Since(startedAt)
-	}()
-}
-
-// takeDelay returns the result of the last probe, its age if it still waits, or 0 without one.
-func (p *runQueueProbe) takeDelay() time.Duration {
-	if p.result == nil {
-		return 0
-	}
-	select {
-	case delay := <-p.result:
-		p.result = nil
-		return delay
-	default:
-		return time.Since(p.startedAt)
-	}
-}
 
 // queuedWriter waits until the HTTP/2 server has written the headers of a response, and counts it as queued until then.
 type queuedWriter struct {

@@ -16,18 +16,6 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
-func TestProbeReportsItsAgeWhileItWaits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		probe := runQueueProbe{startedAt: time.Now(), result: make(chan time.Duration, 1)}
-		time.Sleep(time.Second)
-		probe.startProbe()
-		require.Equal(t, time.Second, probe.takeDelay())
-		probe.result <- 2 * time.Second
-		require.Equal(t, 2*time.Second, probe.takeDelay())
-		require.Zero(t, probe.takeDelay(), "the result was taken")
-	})
-}
-
 func TestQueuedResponseKeepsItsContentLength(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		response, err := newFixture(nil).startPipeServer(t, true).Post("http://validator"+submitPath, jsonContentType, bytes.NewReader([]byte("{")))
@@ -102,7 +90,7 @@ func TestInputBacklogRejectsOnlyItsHTTP2ConnectionUntilItDrains(t *testing.T) {
 		}
 
 		readBuffer(connection.reader.Size())
-		time.Sleep(maxInputBacklogTime)
+		time.Sleep(connection.getMaxBacklogTime(time.Now()))
 		readBuffer(connection.reader.Size())
 		expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusBadRequest, "malformed_payment")
 		time.Sleep(time.Nanosecond)

@@ -18,6 +18,7 @@ import (
 // newFilter rejects the excess submissions of plaintext, which is buffered or a TLS connection over it.
 func (l *Limiter) newFilter(plaintext net.Conn, buffered *bufferedConnection) *h2filter.Connection {
 	client := hashClient(buffered.RemoteAddr())
+	var quota *Quota // of the latest request
 	return h2filter.NewConnection(plaintext, h2filter.Config{
 		MaxHeaderBytes:     MaxHeaderBytes,
 		OnPreface:          buffered.headers.stopCounting,
@@ -29,21 +30,29 @@ func (l *Limiter) newFilter(plaintext net.Conn, buffered *bufferedConnection) *h
 		ReserveReadAhead:   buffered.headers.reserveReadAhead,
 		ReleaseReadAhead:   buffered.headers.readAhead.ReleaseAmount,
 		IsExcess: func(request *http2.MetaHeadersFrame) bool {
-			return l.isPlainSubmission(request) && buffered.rejectSubmission(&l.saturation)
+			path, query, _ := strings.Cut(request.PseudoValue("path"), "?")
+			switch method := request.PseudoValue("method"); {
+			case isFromBrowser(request):
+				return false
+			case method == http.MethodGet:
+				quota = l.QueryQuota
+				return buffered.isShedding(&l.saturation) && l.config.IsDeferrableQuery(path)
+			default:
+				quota = l.PaymentQuota
+				return method == http.MethodPost && path == l.config.SubmissionPath && buffered.rejectSubmission(&l.saturation, query)
+			}
 		},
 		ChooseResponse: func() *h2filter.Response {
 			buffered.isHTTP2.Store(true) // If no handler has run, the answer would otherwise have no write timeout.
 			buffered.isFiltered.Store(true)
-			return l.config.RejectSubmission(client)
+			return l.config.RejectExcess(quota.AdmitRequest(client))
 		},
 	})
 }
 
-// isPlainSubmission is false for the request of a browser, whose answer needs CORS headers.
-func (l *Limiter) isPlainSubmission(request *http2.MetaHeadersFrame) bool {
-	path, _, _ := strings.Cut(request.PseudoValue("path"), "?")
-	return path == l.config.SubmissionPath && request.PseudoValue("method") == http.MethodPost &&
-		!slices.ContainsFunc(request.RegularFields(), func(field hpack.HeaderField) bool { return field.Name == "origin" })
+// isFromBrowser reports whether the answer to request needs CORS headers.
+func isFromBrowser(request *http2.MetaHeadersFrame) bool {
+	return slices.ContainsFunc(request.RegularFields(), func(field hpack.HeaderField) bool { return field.Name == "origin" })
 }
 
 // filteredTLSConnection lets the HTTP/2 server check the TLS parameters.

@@ -107,6 +107,6 @@ func TestFilterChargesThePaymentQuota(t *testing.T) {
 	}), false)
 	for index := range 2 * quotaSize {
 		body := fetchAnswer(t, server, http.MethodPost, submitPath, http.Header{}, nil).body
-		require.Contains(t, body, []string{"processors are saturated", "rate_limited"}[index/quotaSize])
+		require.Contains(t, body, []string{"overloaded", "rate_limited"}[index/quotaSize])
 	}
 }

@@ -11,7 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/config"
+	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/payment"
 )
@@ -33,6 +35,8 @@ type TestBackend interface {
 type TestRoutes interface {
 	PublishReplies([]gateway.Reply)
 	AbandonSubmissions()
+	PublishFinalized([]finality.Finalized)
+	SetAdmission(state admission.State, hasBacklog bool)
 }
 
 // NewTestRoutes returns an api.Server and its Limiter. routes_test.go sets it.

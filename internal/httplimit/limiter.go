@@ -43,8 +43,10 @@ type Config struct {
 	ServeAdmitted http.HandlerFunc
 	// RejectRequest answers a request that is beyond them. It must write no body unless allowsBody is set.
 	RejectRequest func(writer http.ResponseWriter, request *http.Request, allowsBody bool)
-	// RejectSubmission returns the answer of the HTTP/2 filter to an excess submission of client.
-	RejectSubmission func(client ClientIndex) *h2filter.Response
+	// IsDeferrableQuery selects the GET requests that the HTTP/2 filter rejects while the gateway declines payments for the processors.
+	IsDeferrableQuery func(path string) bool
+	// RejectExcess returns the answer of the HTTP/2 filter. isWithinQuota tells whether the client's request rate is.
+	RejectExcess func(isWithinQuota bool) *h2filter.Response
 	// OnAbort is called for each request or connection that a memory limit ends.
 	OnAbort func()
 }

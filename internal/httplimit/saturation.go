@@ -2,92 +2,84 @@ package httplimit
 
 import (
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
+
+	"voltra.dev/voltra/internal/admission"
+	"voltra.dev/voltra/payment"
 )
 
-const (
-	// A tick also has a backlog if the result of runQueueProbe is over maxRunQueueDelay.
-	maxRunQueueDelay = 10 * time.Millisecond
-	// A probe can wake a thread, so it needs minProbedCount submissions since the previous tick.
-	minProbedCount = 4
-	// For outageBacklogTime after a submission has found the validator not ready, rejections have status 503.
-	outageBacklogTime = 3 * time.Second
-)
-
-// saturation holds what the API observes of the processors.
+// saturation holds what the validator has published about its processors.
 type saturation struct {
-	runQueue runQueueProbe
-	pauses   pauseDetector
-	// hasRejected tells that a submission has been rejected for the processors since the last tick.
-	hasRejected atomic.Bool
-	// hasBacklog is the result of the last tick, and recentCount the number of submissions since then.
-	hasBacklog  atomic.Bool
-	recentCount atomic.Int64
-	// unreadyAt is when a submission last found the validator not ready.
-	unreadyAt atomic.Pointer[time.Time]
-
-	// admittedRate is admittedCount per second of the last period if that had a decline for the processors, and otherwise 0.
-	admittedRate, admittedCount atomic.Int64
-	hasDeclined                 atomic.Bool
-	periodStartedAt             time.Time
+	// hasBacklog tells that the latest tick alone had over admission.TargetDelay.
+	hasBacklog atomic.Bool
+	// isShedding tells that the gateway declines payments for the processors.
+	isShedding atomic.Bool
 }
 
-// RecordTick tells the server whether the voting path had a backlog at a tick. Calls must not overlap.
-func (l *Limiter) RecordTick(now time.Time, hasBacklog bool) {
-	observed := &l.saturation
-	hasBacklog = observed.runQueue.takeDelay() > maxRunQueueDelay || hasBacklog
-	submissionCount := observed.recentCount.Swap(0)
-	observed.pauses.recordTick(now, hasBacklog, submissionCount > 0, observed.hasRejected.Swap(false))
-	observed.hasBacklog.Store(hasBacklog && !observed.pauses.isDraining(now))
-	if submissionCount >= minProbedCount {
-		observed.runQueue.startProbe()
-	}
-	if elapsed := now.Sub(observed.periodStartedAt); elapsed >= time.Second {
-		admittedCount := observed.admittedCount.Swap(0)
-		if observed.periodStartedAt = now; !observed.hasDeclined.Swap(false) {
-			admittedCount = 0
-		}
-		observed.admittedRate.Store(int64(float64(admittedCount) / elapsed.Seconds()))
-	}
+// SetSaturation publishes the state of the processors at a tick.
+func (l *Limiter) SetSaturation(hasBacklog, isShedding bool) {
+	l.saturation.hasBacklog.Store(hasBacklog)
+	l.saturation.isShedding.Store(isShedding)
 }
 
-// HasBacklog reports whether work waited too long for the processors at the last tick.
-func (l *Limiter) HasBacklog() bool { return l.saturation.hasBacklog.Load() }
+// IsLowPriority reports whether the query string of a submission marks it as a hedge or a late retry.
+func IsLowPriority(query string) bool { return strings.Contains(query, payment.LowPriorityParameter) }
 
-// GetAdmittedRate returns the admitted submissions per second while the processors are saturated, and otherwise 0.
-func (l *Limiter) GetAdmittedRate() int64 { return l.saturation.admittedRate.Load() }
-
-// RecordSubmission is called for each submission, before the throttle. isReady tells whether the validator may answer it.
-func (l *Limiter) RecordSubmission(isReady bool) {
-	l.saturation.recentCount.Add(1)
-	if !isReady {
-		l.saturation.unreadyAt.Store(new(time.Now()))
-	}
+// wasOverrun reports whether isOverrun has recently been true.
+func (c *bufferedConnection) wasOverrun(now time.Time) bool {
+	overrunAt := c.overrunAt.Load()
+	return overrunAt != nil && now.Sub(*overrunAt) < admission.MaxRetryAfter
 }
 
-// RecordRejection counts a submission for which the processors have no time. It returns false if the backlog
-// comes from an outage of the validator, because requests that queued during one say nothing about the load.
-func (l *Limiter) RecordRejection() (isSaturated bool) {
-	if unreadyAt := l.saturation.unreadyAt.Load(); unreadyAt != nil && time.Since(*unreadyAt) < outageBacklogTime {
+// getMaxBacklogTime returns how long requests may wait in the socket. A burst gets more time than a standing queue.
+func (c *bufferedConnection) getMaxBacklogTime(now time.Time) time.Duration {
+	if c.wasOverrun(now) {
+		return admission.MinRetryAfter
+	}
+	return admission.TargetDelay
+}
+
+// isOverrun reports whether the input has a backlog that only rejections can drain, because one goroutine reads it in order.
+func (c *bufferedConnection) isOverrun(now time.Time) bool {
+	if !c.isHTTP2.Load() || c.input.getBacklogTime() <= c.getMaxBacklogTime(now) {
 		return false
 	}
-	l.saturation.hasRejected.Store(true)
+	c.overrunAt.Store(new(now))
 	return true
 }
 
-// Submission is a submission that the throttle of its connection has passed.
+// rejectSubmission reports whether a submission must be rejected unread.
+func (c *bufferedConnection) rejectSubmission(observed *saturation, query string) bool {
+	now, share, openCount := time.Now(), 1.0, c.submissionCount.Load()+c.dispatched.countRequests()
+	if IsLowPriority(query) {
+		if openCount >= busySubmissionCount && (observed.hasBacklog.Load() || c.input.getBacklogTime() > maxLowPriorityBacklogTime || c.wasOverrun(now)) {
+			return true
+		}
+		share = admission.LowPriorityShare
+	}
+	return c.isOverrun(now) || float64(openCount+1) > share*c.window.getSize(now)
+}
+
+// isShedding reports whether the connection's deferrable queries must be rejected.
+func (c *bufferedConnection) isShedding(observed *saturation) bool {
+	now := time.Now()
+	return observed.isShedding.Load() || c.isOverrun(now) || c.wasOverrun(now)
+}
+
+// Submission is a submission that the window of its connection has passed.
 type Submission struct {
 	observed *saturation
 	// connection can be nil.
 	connection *bufferedConnection
 }
 
-// StartSubmission applies the throttle of the connection of request. If isPassed, the caller must call FinishResponse.
+// StartSubmission applies the window of the connection of request. If isPassed, the caller must call FinishResponse.
 func (l *Limiter) StartSubmission(request *http.Request) (passed Submission, isPassed bool) {
 	connection := getConnection(request)
 	if connection != nil {
-		if !connection.isFiltered.Load() && connection.rejectSubmission(&l.saturation) {
+		if !connection.isFiltered.Load() && connection.rejectSubmission(&l.saturation, request.URL.RawQuery) {
 			return Submission{}, false
 		}
 		connection.submissionCount.Add(1)
@@ -95,16 +87,10 @@ func (l *Limiter) StartSubmission(request *http.Request) (passed Submission, isP
 	return Submission{observed: &l.saturation, connection: connection}, true
 }
 
-// RecordAdmission notes that the submission has succeeded.
-func (p Submission) RecordAdmission() { p.observed.admittedCount.Add(1) }
-
 // RecordFailure notes that the submission has failed. isSaturated tells that the processors were the cause.
 func (p Submission) RecordFailure(isSaturated bool) {
-	if isSaturated {
-		p.observed.hasDeclined.Store(true)
-	}
 	if p.connection != nil && (isSaturated || p.observed.hasBacklog.Load()) {
-		p.connection.throttle.recordDecline()
+		p.connection.window.recordDecline(time.Now(), p.connection.submissionCount.Load())
 	}
 }
 

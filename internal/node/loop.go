@@ -38,7 +38,6 @@ type loopHost interface {
 	publishOutcomes([]gateway.Reply, []finality.Finalized)
 	publishBatches([]*lane.Batch)
 	publishStatus(now time.Time, status replica.Status)
-	publishBacklog(now time.Time, hasBacklog bool)
 	// checkSuspend reports whether the host was suspended since the last call.
 	checkSuspend() bool
 }
@@ -81,11 +80,11 @@ type eventLoop struct {
 	timer    *time.Timer // expires at nextTick
 	nextTick time.Time
 	// trigger is the arrival of the latest datagrams or the scheduled time of the latest tick, whichever was handled last.
-	trigger  time.Time
-	backlog  backlogDetector
-	isReady  bool
-	loopback [][]byte // messages to self, for the next iteration
-	accounts []accountAnswer
+	trigger    time.Time
+	scheduling schedulingMeter
+	isReady    bool
+	loopback   [][]byte // messages to self, for the next iteration
+	accounts   []accountAnswer
 	// waitingQueries are for accounts that are not current yet.
 	waitingQueries []api.AccountQuery
 	held           []heldOutput // ascending position
@@ -137,7 +136,7 @@ func (l *eventLoop) waitForInput(ctx context.Context) {
 	case complete := <-l.completions:
 		complete(time.Now())
 	case submission := <-l.submissions:
-		l.machine.Submit(time.Now(), submission)
+		l.handleSubmission(time.Now(), submission)
 	case query := <-l.queries:
 		l.handleQuery(query)
 	case <-l.wal.progress:
@@ -165,21 +164,26 @@ func (l *eventLoop) drainInput() {
 
 	now := time.Now()
 	if !now.Before(l.nextTick) {
-		l.trigger = cmp.Or(l.backlog.tickDueAt, now)
-		hasBacklog := l.backlog.hasBacklog(now, &l.loopInput)
+		l.trigger = cmp.Or(l.scheduling.tickDueAt, now)
+		l.machine.SetSchedulingWait(l.scheduling.measureWait(now))
 		l.scheduleTick(l.machine.Tick(now))
-		l.host.publishBacklog(now, hasBacklog)
 		status := l.machine.GetStatus()
 		l.isReady = status.IsReady
 		l.host.publishStatus(now, status)
 		l.answerWaitingQueries(now)
 	}
-	drainChannel(l.submissions, maxIterationSubmissions, func(submission gateway.Submission) { l.machine.Submit(now, submission) })
+	drainChannel(l.submissions, maxIterationSubmissions, func(submission gateway.Submission) { l.handleSubmission(now, submission) })
 	drainChannel(l.queries, maxIterationQueries, l.handleQuery)
+	l.scheduling.recordIteration(now, len(l.received) >= maxIterationBatches || len(l.submissions) >= maxIterationSubmissions)
+}
+
+func (l *eventLoop) handleSubmission(now time.Time, submission gateway.Submission) {
+	l.scheduling.submissionCount++
+	l.machine.Submit(now, submission)
 }
 
 func (l *eventLoop) scheduleTick(next time.Time) {
-	l.nextTick, l.backlog.tickDueAt = next, next
+	l.nextTick, l.scheduling.tickDueAt = next, next
 	l.timer.Reset(time.Until(next))
 }
 
@@ -248,11 +252,7 @@ func (l *eventLoop) dispatchOutput() error {
 	}
 	for _, job := range output.Jobs {
 		job = l.delays.trackJob(job)
-		task := func() { l.runJob(job) }
-		if job.Class == protocol.JobVoting {
-			task = l.backlog.trackJob(time.Now(), task)
-		}
-		l.workers[job.Class].addTask(task)
+		l.workers[job.Class].addTask(func() { l.runJob(job) })
 	}
 	return nil
 }

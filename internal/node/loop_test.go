@@ -138,7 +138,7 @@ func (f *loopFixture) routeMessage(time.Time, transport.Received) bool       { r
 func (f *loopFixture) handleApplied(time.Time, []*ledger.Transition)         { f.addEvent("applied") }
 func (f *loopFixture) publishOutcomes([]gateway.Reply, []finality.Finalized) { f.addEvent("outcomes") }
 func (f *loopFixture) publishBatches([]*lane.Batch)                          {}
-func (f *loopFixture) publishBacklog(time.Time, bool)                        {}
+func (f *loopFixture) SetSchedulingWait(time.Duration)                       {}
 func (f *loopFixture) publishStatus(time.Time, replica.Status)               {}
 func (f *loopFixture) checkSuspend() bool                                    { return f.wasSuspended.Swap(false) }
 func (f *loopFixture) HandleSuspend()                                        { f.addEvent("suspend") }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/storage"
@@ -108,6 +109,11 @@ func (c scrapeCollector) Collect(channel chan<- prometheus.Metric) {
 		output.addArchive(opened.GetHealth(), current.Checkpoint)
 	}
 
+	output.addGauge("admission_limit", "Payments that may wait for an entry at this gateway.", current.Admission.Limit)
+	for resource, delay := range current.Admission.Delays {
+		labels := prometheus.Labels{"resource": admission.Resource(resource).String()}
+		output.addLabelledGauge("admission_queue_delay_seconds", "Estimated time that the queues of the resource add to a payment.", delay.Seconds(), labels)
+	}
 	for class, state := range current.Egress {
 		labels := prometheus.Labels{"class": egress.Class(class).String()}
 		output.addLabelledGauge("egress_queue_delay_seconds", "Queue delay of the link, plus the wait of the class for its rate.", state.QueueDelay.Seconds(), labels)

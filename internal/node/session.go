@@ -291,13 +291,10 @@ func (s *session) publishBatches(batches []*lane.Batch) {
 
 func (s *session) publishStatus(now time.Time, status replica.Status) {
 	s.node.server.SetSaleWaitsEnabled(status.IsReady && !status.IsIsolated)
+	s.node.server.SetAdmission(status.Admission, status.HasBacklog)
 	s.node.health.setStatus(now, status)
 	s.node.vouch.recordStatus(&status)
 	s.tickMembership(&status)
 	s.storeConflict(status.Conflict)
 	s.node.threads.sampleUsage(now)
-}
-
-func (s *session) publishBacklog(now time.Time, hasBacklog bool) {
-	s.node.server.RecordTick(now, hasBacklog)
 }

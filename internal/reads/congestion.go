@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/snow"
@@ -86,6 +87,24 @@ func (m *Monitor) MeasureLateShare(now time.Time) float64 {
 		}
 	}
 	return float64(lateCount) / float64(len(members))
+}
+
+// MeasureQueueDelay returns the median time that the latest statuses of the responsive members have waited in queues.
+// A steady delay without loss is a longer route, and counts as none.
+func (m *Monitor) MeasureQueueDelay(now time.Time) time.Duration {
+	members, uptime := m.config.Leases.GetSample(m.listLiveEpochs()[1]).Members, now.Sub(m.contact.origin)
+	delays := make([]time.Duration, 1, len(members)+1)
+	for _, member := range members {
+		switch late := &m.freshness.members[member].late; {
+		case uptime-late.arrivedAt > maxLateStatusGap:
+		case late.arrivedAt-late.steadySince >= steadyTime && late.lossyUntil <= uptime && late.queueDelay > 2*maxSteadySpread:
+			delays = append(delays, 0)
+		default:
+			delays = append(delays, late.queueDelay)
+		}
+	}
+	slices.Sort(delays)
+	return delays[len(delays)/2]
 }
 
 // AreLinksCongested reports whether the statuses of over a third of the sample wait in queues for minQueueDelay, which is more than

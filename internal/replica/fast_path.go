@@ -53,14 +53,16 @@ func (r *Replica) getClosingEpoch() *fastpath.Epoch { return r.fastPath.GetEpoch
 func (r *Replica) getOpenEpoch() *fastpath.Epoch { return r.fastPath.GetEpochs()[1] }
 
 func (r *Replica) buildStatusHeader(now time.Time) snow.StatusHeader {
+	processorDelay, linkDelay := r.queueDelays.GetStatement()
 	return snow.StatusHeader{
 		Applied: r.header.Number, HighestCertificate: r.downloader.GetHighestNumber(), View: r.coordinator.GetView(), IsConfirmed: r.reads.HasContact(),
-		LockRank: r.coordinator.GetLockRank(), ClockMillis: r.reads.GetClockMillis(now),
+		LockRank: r.coordinator.GetLockRank(), ClockMillis: r.reads.GetClockMillis(now), ProcessorDelay: processorDelay, LinkDelay: linkDelay,
 	}
 }
 
 func (r *Replica) handleStatusHeader(now time.Time, from protocol.ValidatorIndex, header snow.StatusHeader) {
 	r.reads.RecordStatus(now, from, &header)
+	r.queueDelays.RecordStatement(now, from, header.ProcessorDelay, header.LinkDelay)
 	r.downloader.RecordApplied(from, header.Applied)
 	r.peers[from].view = header.View
 	if header.View > 0 && header.Applied == r.header.Number {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/gateway"
@@ -20,6 +21,8 @@ type Machine interface {
 	HandleMessage(now time.Time, from protocol.ValidatorIndex, message []byte)
 	// Tick runs the timers and returns the time of the next call.
 	Tick(now time.Time) (next time.Time)
+	// SetSchedulingWait precedes Tick, and passes admission.Waits.Scheduling.
+	SetSchedulingWait(wait time.Duration)
 	// HandleSuspend tells that time has passed which the arguments of the other methods do not show.
 	HandleSuspend()
 	Submit(now time.Time, submission gateway.Submission)
@@ -130,4 +133,7 @@ type Status struct {
 	// ClockOffset is the clock in this validator's last report less the time of that checkpoint.
 	ClockOffset time.Duration
 	Egress      [egress.ClassCount]egress.ClassStatus
+	Admission   admission.State
+	// HasBacklog tells that the processors had over admission.TargetDelay at the latest tick, which can be a short burst.
+	HasBacklog bool
 }

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/broadcast"
 	"voltra.dev/voltra/internal/catchup"
@@ -51,6 +52,8 @@ type Replica struct {
 	downloader  *catchup.Downloader
 	server      *catchup.Server
 	prober      *egress.Prober
+	queueDelays admission.Meter
+	waits       admission.Waits // of the latest tick
 	reads       *reads.Monitor
 	leases      *snow.Leases
 	detector    *peerhealth.Detector
@@ -176,7 +179,7 @@ func (r *Replica) composePackages(now time.Time) {
 	shared := gateway.Config{
 		Activity: &payerchain.Activity{},
 		Members:  members, Self: config.Self, Keyring: config.Keyring, Actions: actions, Ledger: config.Ledger,
-		Voter: r.voter, Tracker: r.tracker, Watcher: r.watcher, IsAccountCurrent: r.IsAccountCurrent, MeasureLateShare: r.reads.MeasureLateShare,
+		Voter: r.voter, Tracker: r.tracker, Watcher: r.watcher, IsAccountCurrent: r.IsAccountCurrent,
 	}
 	r.gateway = gateway.New(shared, func(reply gateway.Reply) { r.output.Replies = append(r.output.Replies, reply) })
 	r.attestor = attestation.NewAttestor(attestation.Config{
@@ -283,7 +286,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 		}
 		return now.Add(r.config.Timing.Tick)
 	}
-	r.prober.Tick(now, r.config.Timing.Tick)
+	r.measureQueueDelays(now)
 	r.recordOutageVoids(now)
 	r.recovery.TickRestart(now)
 	r.reads.Tick(now)
@@ -372,6 +375,7 @@ func (r *Replica) GetStatus() Status {
 		SampleResponseRate: float64(r.detector.CountResponsive(r.now)) / float64(r.members.Parameters.SampleSize),
 		ClockOffset:        r.clockOffset, ContactDuration: r.reads.GetContactDuration(), Egress: r.config.Egress.GetStatus(),
 		BlockReason: r.coordinator.GetBlockReason(), HasLostVotes: r.recovery.GetPermissions().NeedsApprovals, Conflict: r.conflict,
+		Admission: r.gateway.GetAdmission(), HasBacklog: r.waits.GetProcessorDelay() > admission.TargetDelay,
 	}
 	switch {
 	case r.conflict != nil:

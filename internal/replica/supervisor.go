@@ -229,6 +229,13 @@ func (s *Supervisor) collectOutput() {
 	}
 }
 
+// SetSchedulingWait implements Machine.
+func (s *Supervisor) SetSchedulingWait(wait time.Duration) {
+	if s.member != nil {
+		s.member.SetSchedulingWait(wait)
+	}
+}
+
 // HandleSuspend implements Machine.
 func (s *Supervisor) HandleSuspend() {
 	if s.handover.readyUntil = (time.Time{}); s.member != nil {

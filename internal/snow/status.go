@@ -2,6 +2,8 @@ package snow
 
 import (
 	"encoding/binary"
+	"math"
+	"time"
 
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/wire"
@@ -9,7 +11,7 @@ import (
 
 // A status is its kind, three uvarints (the applied checkpoint, the result of encodeProgress,
 // eight times the view of the next checkpoint plus 4 if ObservesOutage plus 2 if IsRefresh plus 1 if IsConfirmed), the clock (4 bytes),
-// RepeatMillis (1 byte), the salt (12 bytes), and then one section for each lane that it covers:
+// RepeatMillis (1 byte), ProcessorDelay and LinkDelay (1 byte each), the salt (12 bytes), and then one section for each lane that it covers:
 //
 //	byte      the lane, plus 0x80 for the open epoch, plus 0x40 if the chain hash is omitted
 //	uvarints  0 and the zigzag-encoded LockCorrection, unless that is 0
@@ -38,8 +40,16 @@ type StatusHeader struct {
 	ClockMillis uint32
 	// RepeatMillis is the time before ClockMillis for which the status repeats every new lock.
 	RepeatMillis uint8
+	// ProcessorDelay and LinkDelay are the sender's queue delays, for admission. Each is rounded down to at most 255 times queueDelayUnit.
+	ProcessorDelay, LinkDelay time.Duration
 	// Salt must be new and unpredictable in each status (R3).
 	Salt Salt
+}
+
+const queueDelayUnit = 10 * time.Millisecond
+
+func encodeQueueDelay(delay time.Duration) uint8 {
+	return uint8(min(delay/queueDelayUnit, math.MaxUint8))
 }
 
 // encodeProgress returns twice the lead of HighestCertificate less 1 if it has a lead, and otherwise twice LockRank.
@@ -82,7 +92,7 @@ func (s *Status) Encode() []byte {
 		flaggedView++
 	}
 	message := append(make([]byte, 0, 32+64*len(s.Lanes)), wire.NewMessage(wire.KindStatus, s.Applied, s.encodeProgress(), flaggedView)...)
-	message = append(append(binary.BigEndian.AppendUint32(message, s.ClockMillis), s.RepeatMillis), s.Salt[:]...)
+	message = append(append(binary.BigEndian.AppendUint32(message, s.ClockMillis), s.RepeatMillis, encodeQueueDelay(s.ProcessorDelay), encodeQueueDelay(s.LinkDelay)), s.Salt[:]...)
 	var claims []byte
 	for index := range s.Lanes {
 		section := &s.Lanes[index]
@@ -123,11 +133,12 @@ func readStatusHeader(reader *wire.Reader) StatusHeader {
 	var clock [4]byte
 	var salt Salt
 	reader.ReadInto(clock[:])
-	repeatMillis := reader.ReadUint8()
+	repeatMillis, processorUnits, linkUnits := reader.ReadUint8(), reader.ReadUint8(), reader.ReadUint8()
 	reader.ReadInto(salt[:])
 	return StatusHeader{
 		Applied: applied, HighestCertificate: applied + lead, LockRank: lockRank, View: uint32(flaggedView >> 3), ObservesOutage: flaggedView&4 != 0,
 		IsConfirmed: flaggedView&1 != 0, IsRefresh: flaggedView&2 != 0, ClockMillis: binary.BigEndian.Uint32(clock[:]), RepeatMillis: repeatMillis, Salt: salt,
+		ProcessorDelay: time.Duration(processorUnits) * queueDelayUnit, LinkDelay: time.Duration(linkUnits) * queueDelayUnit,
 	}
 }
 

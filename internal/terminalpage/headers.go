@@ -3,7 +3,7 @@ package terminalpage
 import "net/http"
 
 // forwardedHeaders are the only ones that a validator can set. The browser would apply others, such as Clear-Site-Data, to the page's origin.
-var forwardedHeaders = []string{"Content-Encoding", "Content-Length", "Date", "Retry-After"}
+var forwardedHeaders = []string{"Content-Encoding", "Content-Length", "Date", "Retry-After", "Retry-After-Ms"}
 
 // filterHeaders drops the informational responses of proxy, and every header but forwardedHeaders.
 func filterHeaders(proxy http.Handler) http.Handler {

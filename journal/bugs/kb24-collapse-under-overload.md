@@ -1,6 +1,7 @@
 # KB24: goodput collapses under overload, and backlogs drain slowly
 
 **Found by** models, in [runs of 10 minutes](../admission.md#results), in [repeated scenarios and on 160 validators](../fault-testing.md#the-check-of-wire-version-5), and in the ramp of 2,000 validators. **Partly fixed.**
+The sections below precede [admission by queue delay](../queue-delay-admission.md), which fixed both tests of limited links, and says what remains.
 
 ## Limited links
 

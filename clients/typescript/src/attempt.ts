@@ -15,7 +15,7 @@ export interface AttemptOptions<T> {
   timeoutMillis: number;
   signal: AbortSignal | undefined;
   /** Never rejects, and settles soon after signal aborts. */
-  sendRequest(gateway: string, waitMillis: number, signal: AbortSignal, restartTimeout: () => void): Promise<Answer<T>>;
+  sendRequest(gateway: string, waitMillis: number, signal: AbortSignal, restartTimeout: () => void, isLowPriority: boolean): Promise<Answer<T>>;
 }
 
 const MAX_FANOUT = 4;
@@ -27,6 +27,10 @@ const TIMEOUT_MARGIN_MILLIS = 1500;
 const MAX_REQUEST_GAP_MILLIS = 1000;
 const MAX_OVERLOAD_GAP_MILLIS = 4000;
 const RETRY_DELAY_MILLIS = 250;
+/** A gateway rejects a request at once, so a rejection that takes longer has waited in a queue. */
+const MAX_REJECTION_LATENCY_MILLIS = RETRY_DELAY_MILLIS;
+/** The promised latency. A hedge or a later retry has a low priority, so that it displaces no new payment. */
+const LATE_AGE_MILLIS = 2000;
 
 /** The submission of one payment. It follows the Go package internal/failover. */
 export class Attempt<T> {
@@ -134,7 +138,9 @@ export class Attempt<T> {
         if (this.#inFlight.size > 0) return now + RETRY_DELAY_MILLIS;
         // A 503 says nothing about a gateway that delivers.
         const isPaced = this.#isOverloaded || this.#retryMillis.has(gateway) || !this.#options.ranking.isProven(gateway);
-        const gapEnd = this.#lastSendMillis + Math.max(MAX_REQUEST_GAP_MILLIS, isPaced ? this.#overloadGapMillis : 0);
+        // The backoff after a 429 is exponential, so a short overload costs little time.
+        const backoffMillis = this.#isOverloaded && this.#overloadGapMillis > 0 ? this.#lastSendMillis - this.#startMillis : Infinity;
+        const gapEnd = this.#lastSendMillis + Math.max(Math.min(MAX_REQUEST_GAP_MILLIS, backoffMillis), isPaced ? this.#overloadGapMillis : 0);
         if (now < gapEnd) return gapEnd;
       }
       this.#startRequest(gateway, now, deadline);
@@ -153,6 +159,7 @@ export class Attempt<T> {
   async #runRequest(gateway: string, sendMillis: number, waitMillis: number): Promise<void> {
     const { ranking, payer, sendRequest } = this.#options;
     const isProbe = this.#requestCount === 2 && gateway === this.#probedGateway;
+    const isLowPriority = this.#inFlight.size > 0 || sendMillis - this.#startMillis > LATE_AGE_MILLIS;
     const controller = new AbortController();
     const startTimer = () => setTimeout(() => controller.abort(), waitMillis + TIMEOUT_MARGIN_MILLIS);
     const request = { sendMillis, controller, timer: startTimer() };
@@ -164,7 +171,7 @@ export class Attempt<T> {
     this.#inFlight.set(gateway, request);
     this.#retryMillis.set(gateway, sendMillis);
     ranking.recordRequest(gateway, sendMillis);
-    const answer = await sendRequest(gateway, waitMillis, controller.signal, restartTimeout);
+    const answer = await sendRequest(gateway, waitMillis, controller.signal, restartTimeout, isLowPriority);
     ranking.recordAnswer(gateway, sendMillis, performance.now());
     clearTimeout(request.timer);
     this.#inFlight.delete(gateway);
@@ -181,8 +188,10 @@ export class Attempt<T> {
       this.#retryMillis.set(gateway, now + Math.min(Math.max(answer.retryAfterMillis ?? 0, RETRY_DELAY_MILLIS), 2000));
       if (answer.kind === "unavailable") [this.#overloadGapMillis, this.#isOverloaded] = [Math.min(answer.retryAfterMillis ?? 0, MAX_OVERLOAD_GAP_MILLIS), Boolean(answer.isOverloaded)];
       if (!this.#verdict) ranking.overload.recordFailure(now);
+      // Full links also cause 503.
+      const isSlow = answer.kind === "unavailable" && Boolean(answer.retryAfterMillis) && now - sendMillis > MAX_REJECTION_LATENCY_MILLIS;
       // Probes reach every faulty gateway of the list in turn.
-      if (answer.isOverloaded && !isProbe && !this.#verdict) ranking.overload.recordOverload(payer, gateway, now, now - sendMillis > ranking.getHedgeDelayMillis() / 2);
+      if ((answer.isOverloaded || isSlow) && !isProbe && !this.#verdict) ranking.overload.recordOverload(payer, gateway, now, isSlow);
     }
     this.#wake();
   }

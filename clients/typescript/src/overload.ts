@@ -11,7 +11,8 @@ export class OverloadMeter {
   readonly #verifiedMillis: number[] = [];
   readonly #gatewayCount: number;
   #failureMillis = -Infinity;
-  #slowReportMillis = -Infinity;
+  /** The latest slow rejection of each gateway, oldest first. */
+  readonly #slowMillis = new Map<string, number>();
 
   constructor(gatewayCount: number) {
     this.#gatewayCount = gatewayCount;
@@ -27,9 +28,9 @@ export class OverloadMeter {
     setLatest(this.#payerMillis, payer, nowMillis);
   }
 
-  /** isSlow tells that the report took over half of the hedge delay. */
+  /** isSlow tells that the report has waited in a queue. */
   recordOverload(payer: string, gateway: string, nowMillis: number, isSlow: boolean): void {
-    if (isSlow) this.#slowReportMillis = nowMillis;
+    if (isSlow) setLatest(this.#slowMillis, gateway, nowMillis);
     this.recordRepetition(payer, nowMillis);
     setLatest(this.#gatewayMillis, gateway, nowMillis);
   }
@@ -48,7 +49,13 @@ export class OverloadMeter {
   }
 
   hasSlowReport(nowMillis: number): boolean {
-    return nowMillis - this.#slowReportMillis <= OVERLOAD_MILLIS;
+    this.#dropExpired(nowMillis);
+    return this.#slowMillis.size > 0;
+  }
+
+  /** Reports whether the rejections of several gateways have waited in queues. Every further request then displaces useful traffic. */
+  areLinksFull(nowMillis: number): boolean {
+    return this.hasSlowReport(nowMillis) && this.#slowMillis.size >= Math.min(MIN_OVERLOADED_GATEWAYS, this.#gatewayCount);
   }
 
   isReportedOnlyByOthers(gateway: string): boolean {
@@ -58,6 +65,7 @@ export class OverloadMeter {
   #dropExpired(nowMillis: number): void {
     deleteBefore(this.#payerMillis, nowMillis - WINDOW_MILLIS);
     deleteBefore(this.#gatewayMillis, nowMillis - OVERLOAD_MILLIS);
+    deleteBefore(this.#slowMillis, nowMillis - OVERLOAD_MILLIS);
     while ((this.#verifiedMillis[0] ?? Infinity) < nowMillis - WINDOW_MILLIS) this.#verifiedMillis.shift();
   }
 }

@@ -93,7 +93,7 @@ export class Ranking {
     // The budget and the reserve still pay for leaving the reporters, unless a silence suggests full links.
     const hasBalance = this.#mayCharge(this.#requestBalance, paymentId) || this.#mayTakeReserve(awaitedGateways, nowMillis, paymentId);
     if (hasBalance && this.overload.isReportedOnlyByOthers(gateway) && !this.#suspectsFullLinks(nowMillis)) return false;
-    return this.overload.isRetryHeld(nowMillis, () => this.#isAnyGatewaySilent(nowMillis)) && !this.mayHaveRoom(gateway, nowMillis);
+    return this.overload.isRetryHeld(nowMillis, () => this.#isAnyGatewaySilent(nowMillis)) && (this.overload.areLinksFull(nowMillis) || !this.mayHaveRoom(gateway, nowMillis));
   }
 
   /** Reports whether only other gateways have reported an overload, while gateway has no open request or has just delivered an outcome promptly. */
@@ -236,7 +236,7 @@ export class Ranking {
   /** Reports whether a gateway is silent. One that has never answered counts only if a report of the overload was slow too. */
   #suspectsFullLinks(nowMillis: number): boolean {
     const hasSlowReport = this.overload.hasSlowReport(nowMillis);
-    return this.gateways.some((gateway) => (hasSlowReport || this.#answerMillis.has(gateway)) && this.getSilenceMillis(gateway) <= nowMillis);
+    return this.overload.areLinksFull(nowMillis) || this.gateways.some((gateway) => (hasSlowReport || this.#answerMillis.has(gateway)) && this.getSilenceMillis(gateway) <= nowMillis);
   }
 
   #addCredit(credit: number): void {

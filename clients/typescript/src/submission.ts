@@ -170,11 +170,11 @@ export class Submission {
     }
   }
 
-  async #sendRequest(gateway: string, maxWaitMillis: number, signal: AbortSignal, restartTimeout: () => void): Promise<Answer<Outcome | "invalid_signature">> {
+  async #sendRequest(gateway: string, maxWaitMillis: number, signal: AbortSignal, restartTimeout: () => void, isLowPriority = false): Promise<Answer<Outcome | "invalid_signature">> {
     const voidBody = this.cancellationBody ?? (this.#voidRecipients.has(gateway) ? formatUnpayableVoid(this.signed) : undefined);
     this.#lastGateway = gateway;
     try {
-      const response = await this.#postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout);
+      const response = await this.#postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout, isLowPriority);
       if ("kind" in response) return response;
       const { status, body, retryAfterMillis } = response;
       const code = sanitizeCode(body.code);
@@ -196,10 +196,10 @@ export class Submission {
    * Returns the answer for a claim, or a response with an error status. If the link can be slow, a hedge first omits the wait and the attestors,
    * which measures the round trip. If the link is slow, it then waits for the outcome, and asks for attestations only if no other request delivers them.
    */
-  async #postBody(gateway: string, voidBody: string | undefined, maxWaitMillis: number, signal: AbortSignal, restartTimeout: () => void): Promise<Answer<Outcome> | JsonResponse> {
+  async #postBody(gateway: string, voidBody: string | undefined, maxWaitMillis: number, signal: AbortSignal, restartTimeout: () => void, isLowPriority: boolean): Promise<Answer<Outcome> | JsonResponse> {
     const { link } = this.context;
     const postOnce = (parameters: string, onSlowStart?: () => void) =>
-      link.fetchJson(gateway, `/v1/${voidBody ? "voids" : "payments"}?${parameters}`, signal, voidBody ?? formatPayment(this.signed), onSlowStart);
+      link.fetchJson(gateway, `/v1/${voidBody ? "voids" : "payments"}?${parameters}${isLowPriority ? "&priority=low" : ""}`, signal, voidBody ?? formatPayment(this.signed), onSlowStart);
     const classifyResponse = (response: JsonResponse) => (response.status === 200 || response.status === 202 ? this.#verifyClaim(response, gateway, signal) : response);
     for (const reportWaitMillis of this.#postCount++ > 0 ? [0, maxWaitMillis] : []) {
       if (link.allowsConcurrentProofs() || this.#hasEnded) break;

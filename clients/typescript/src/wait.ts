@@ -1,6 +1,7 @@
 // A wait keeps a request open at several gateways. One collects attestations ahead of the outcome. The others only report
 // a final payment, and are asked for its attestations if the first has not delivered them in time. client/wait.go does the same.
 import { NoPaymentError } from "./errors.js";
+import { PollSchedule, RejectionError } from "./polls.js";
 import { runWithTimeout, waitMillis } from "./http.js";
 import type { Sale } from "./payment.js";
 import { type SaleStart, checkStart, findRepeat, getFirstEpoch } from "./sale_start.js";
@@ -29,6 +30,8 @@ export interface WaitHistory {
   collector: Collector;
   /** Whether the latest wait has ended without a payment. */
   wasEmpty?: boolean;
+  /** The end of the Retry-After of each gateway's latest HTTP 429 to a wait. */
+  saturationEndMillis?: Map<string, number>;
   proofQueues: Map<string, Promise<void>>;
 }
 
@@ -63,6 +66,7 @@ export class SaleWait {
   readonly #completion = new AbortController();
   #idleGateways: string[] = [];
   #failure = "";
+  readonly #polls = new PollSchedule();
   #initialCollector: string | undefined;
   #firstReportMillis = Infinity;
 
@@ -102,22 +106,36 @@ export class SaleWait {
 
   /** Keeps one request open. It changes the gateway after a failure and, unless isFirst, after each slice. */
   async #pollGateways(gateway: string, proofDelayMillis: number, isFirst: boolean, signal: AbortSignal): Promise<void> {
+    if (performance.now() < (this.history.saturationEndMillis?.get(gateway) ?? -Infinity)) {
+      [gateway, proofDelayMillis] = [this.#replaceGateway(gateway), 0];
+      await waitMillis(this.#polls.reserveTurn(performance.now(), true), signal);
+    }
     // The first failure costs no time. Later, gateways that answer at once and uselessly cause no busy loop.
     for (let minIntervalMillis = 0; !signal.aborted; ) {
       const startMillis = performance.now();
       let hasFailed = false;
+      let rejection: RejectionError | undefined;
       try {
         if (await this.#askGateway(gateway, proofDelayMillis, signal)) continue;
       } catch (error) {
         if (!signal.aborted) [hasFailed, this.#failure] = [true, `gateway ${gateway}: ${error instanceof SyntaxError ? "the response is not JSON" : (error as Error).message}`];
+        if (error instanceof RejectionError) rejection = error;
       }
-      if (hasFailed || !isFirst) {
-        this.#idleGateways.push(gateway);
-        gateway = this.#idleGateways.shift()!;
+      if (rejection?.isOverloaded) {
+        (this.history.saturationEndMillis ??= new Map()).set(gateway, performance.now() + Math.min(rejection.retryAfterMillis, SLICE_MILLIS));
+        proofDelayMillis = 0; // A report would only add a request.
       }
+      if (hasFailed || !isFirst) gateway = this.#replaceGateway(gateway);
+      if (rejection) await waitMillis(this.#polls.reserveTurn(performance.now(), rejection.isOverloaded), signal);
       await waitMillis(minIntervalMillis - (performance.now() - startMillis), signal);
       minIntervalMillis = MIN_POLL_INTERVAL_MILLIS;
     }
+  }
+
+  /** Returns the gateway that has been idle for longest. */
+  #replaceGateway(previous: string): string {
+    this.#idleGateways.push(previous);
+    return this.#idleGateways.shift()!;
   }
 
   /**

@@ -4,6 +4,7 @@ import { formatAttestorsParameter, parseAttestations } from "./attestation.js";
 import { decodeHex, encodeHex } from "./bytes.js";
 import { fetchJson, sanitizeCode, waitMillis } from "./http.js";
 import { type Payment, type Sale, computePaymentId } from "./payment.js";
+import { RejectionError } from "./polls.js";
 import { parseSequenceFields } from "./ranged.js";
 import { type Receipt, verifyInclusion } from "./receipt.js";
 import { type SaleStart, findClaimedRepeat, selectAttestations } from "./sale_start.js";
@@ -86,7 +87,8 @@ export class SaleReader {
     const checkedNetwork = networkCheck.findMismatch(gateway, signal, response).catch(() => undefined).then((mismatch) => {
       if (mismatch) throw new Error(mismatch);
     });
-    const { status, body } = await Promise.race([response, checkedNetwork.then(() => response)]);
+    const { status, body, retryAfterMillis } = await Promise.race([response, checkedNetwork.then(() => response)]);
+    if (body.code === "overloaded" || body.code === "not_ready") throw new RejectionError(`HTTP ${status} ${body.code}`, body.code === "overloaded", retryAfterMillis);
     if (status !== 200 || !Array.isArray(body.payments)) throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
     if (body.payments.length === 0) await checkedNetwork;
     return Promise.all(body.payments.slice(0, limit).map(async (claim): Promise<ReportedPayment> => {

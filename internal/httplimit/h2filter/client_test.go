@@ -54,7 +54,10 @@ func (l filteredListener) Accept() (net.Conn, error) {
 
 // echoRequest responds with the number of bytes in the parameter size, or else with the request's X-Value header, body and trailer.
 func echoRequest(writer http.ResponseWriter, request *http.Request) {
-	if status := GetRejectionStatus(request); status != 0 {
+	if status := GetRejectionStatus(request); status == http.StatusTooManyRequests {
+		writer.WriteHeader(http.StatusAccepted) // Tests can tell this answer from the filter's.
+		return
+	} else if status != 0 {
 		writer.WriteHeader(status)
 		_, _ = io.WriteString(writer, serverRejectionBodies[status])
 		return

@@ -56,7 +56,7 @@ type Config struct {
 	ReserveReadAhead func(capacityBytes int) bool
 	ReleaseReadAhead func()
 	// IsExcess selects the requests to answer, and must not retain request. The server gets one nevertheless if
-	// the answer cannot be written at once.
+	// the answer cannot be written at once, and GetRejectionStatus then returns 429.
 	IsExcess func(request *http2.MetaHeadersFrame) bool
 	// ChooseResponse is called once for each request that the server does not get.
 	ChooseResponse func() *Response
@@ -278,6 +278,7 @@ func (c *Connection) filterHeaders(frame *http2.MetaHeadersFrame, isAnswered boo
 				c.answeredStreamID = frame.StreamID
 				return err
 			}
+			frame.Fields = append(frame.Fields, excessField)
 		}
 		c.passedStreamID = frame.StreamID
 		replaceInvalidRequest(frame)

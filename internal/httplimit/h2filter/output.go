@@ -58,11 +58,14 @@ type outputState struct {
 	hasSmallStreamWindow              bool
 	settingsCount                     int // of the client's SETTINGS frames
 
-	mutex       sync.Mutex
-	scanner     frameScanner
-	framer      *http2.Framer // writes to frames; nil before its first use
-	frames      bytes.Buffer
+	mutex   sync.Mutex
+	scanner frameScanner
+	framer  *http2.Framer // writes to frames; nil before its first use
+	frames  bytes.Buffer
+	// headerBlock is that of response, with dateSeconds as its Date.
 	headerBlock []byte
+	response    *Response
+	dateSeconds int64
 	// refundedBytes waits for minRefundBytes and a frame boundary.
 	refundedBytes uint32
 }
@@ -162,8 +165,10 @@ func (o *outputState) writeResponse(streamID uint32, chooseResponse func() *Resp
 	}
 	response := chooseResponse()
 	o.reservedBytes -= uint32(len(response.body))
-	date := hpack.HeaderField{Name: "date", Value: time.Now().UTC().Format(http.TimeFormat)}
-	o.headerBlock = appendLiterals(append(o.headerBlock[:0], response.headerBlock...), date)
+	if now := time.Now(); response != o.response || now.Unix() != o.dateSeconds {
+		date := hpack.HeaderField{Name: "date", Value: now.UTC().Format(http.TimeFormat)}
+		o.headerBlock, o.response, o.dateSeconds = appendLiterals(append(o.headerBlock[:0], response.headerBlock...), date), response, now.Unix()
+	}
 	return true, o.writeFrames(func(framer *http2.Framer) error {
 		return errors.Join(
 			framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: o.headerBlock, EndHeaders: true}),

@@ -31,7 +31,7 @@ func TestFilterAnswersOnlyWithinItsShareOfTheWindow(t *testing.T) {
 		for ; shareBytes >= maxBodyBytes; shareBytes -= len(rejectionBody) {
 			require.Equal(t, "429", c.fetchPath(excessPath).status)
 		}
-		require.Equal(t, "200", c.fetchPath(excessPath).status)
+		require.Equal(t, "202", c.fetchPath(excessPath).status)
 	}
 }
 
@@ -63,13 +63,13 @@ func TestFilterFollowsTheClientsSettings(t *testing.T) {
 		}
 	}
 	c.changeSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(len(rejectionBody) - 1)})
-	requireStatuses("200", "200")
+	requireStatuses("202", "202")
 	c.changeSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: maxBodyBytes})
-	requireStatuses("200", "429")
+	requireStatuses("202", "429")
 	// The next header block must start with a table size update, so it must be the server's.
 	c.changeSettings(http2.Setting{ID: http2.SettingHeaderTableSize})
 	c.ReadMetaHeaders = hpack.NewDecoder(0, nil)
-	requireStatuses("200", "429")
+	requireStatuses("202", "429")
 }
 
 func TestFilterAnswersNothingAfterGoAway(t *testing.T) {

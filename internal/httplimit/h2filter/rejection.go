@@ -15,6 +15,8 @@ import (
 // window. The filter replaces each by a request for the handler, with the status in rejectionField.
 const rejectionField = "h2filter-rejection"
 
+var excessField = hpack.HeaderField{Name: rejectionField, Value: strconv.Itoa(http.StatusTooManyRequests)}
+
 // GetRejectionStatus returns the status with which the handler must reject request, or 0.
 func GetRejectionStatus(request *http.Request) int {
 	if values := request.Header["H2filter-Rejection"]; len(values) > 0 {

@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -185,7 +184,7 @@ func (s *loopSale) sendRequest(request failover.Request) {
 	sent := &loopRequest{Request: request, sale: s}
 	sent.exchange = &multiplex.Exchange{
 		Method: http.MethodPost, Host: strings.TrimPrefix(gatewayURL, "http://"), ContentType: "application/json", Body: s.signed.AppendJSON(nil),
-		Path:  "/v1/payments?wait_ms=" + strconv.FormatInt(request.Wait.Milliseconds(), 10) + "&attestors=" + payment.EncodeAttestors(request.Attestors),
+		Path:  "/v1/payments?" + request.FormatQuery() + "&attestors=" + payment.EncodeAttestors(request.Attestors),
 		OnEnd: func() { l.responses <- sent },
 	}
 	s.requests = append(s.requests, sent)
@@ -210,8 +209,7 @@ func (r *loopRequest) classifyResponse() {
 	case http.StatusUnprocessableEntity:
 		r.answer.Kind = failover.AnswerDeclined
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		seconds, _ := strconv.ParseUint(exchange.RetryAfter, 10, 16) // 0 selects the policy's own delay.
-		r.answer = failover.Answer{Kind: failover.AnswerUnavailable, IsOverloaded: exchange.Status == http.StatusTooManyRequests, RetryAfter: time.Duration(seconds) * time.Second}
+		r.answer = failover.Answer{Kind: failover.AnswerUnavailable, IsOverloaded: exchange.Status == http.StatusTooManyRequests, RetryAfter: failover.ParseRetryAfter(exchange.RetryAfter, exchange.RetryAfterMillis)}
 	}
 	r.err = statusError{exchange}
 }

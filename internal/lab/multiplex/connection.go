@@ -24,7 +24,9 @@ const (
 	initialSendWindow  = 65535
 	initialStreamLimit = 100
 	receiveWindow      = 1 << 30
-	headerTableBytes   = 4096
+	// windowUpdateBytes is small, as with net/http, because a validator's HTTP/2 filter has only a share of the window.
+	windowUpdateBytes = 64 << 10
+	headerTableBytes  = 4096
 )
 
 // connection has one goroutine that writes and one that reads. Its queues hold at most the
@@ -202,7 +204,7 @@ func (c *connection) readFrames(socket net.Conn) error {
 		}
 		c.mutex.Lock()
 		if frame.Header().Type == http2.FrameData {
-			if receivedBytes += frame.Header().Length; receivedBytes >= receiveWindow/2 {
+			if receivedBytes += frame.Header().Length; receivedBytes >= windowUpdateBytes {
 				_ = c.framer.WriteWindowUpdate(0, receivedBytes)
 				receivedBytes = 0
 			}
@@ -252,8 +254,11 @@ func (c *connection) handleStreamFrame(current *Exchange, frame http2.Frame) err
 	case *http2.MetaHeadersFrame:
 		current.Status, _ = strconv.Atoi(frame.PseudoValue("status")) // 0 is no valid status
 		for _, field := range frame.RegularFields() {
-			if field.Name == "retry-after" {
+			switch field.Name {
+			case "retry-after":
 				current.RetryAfter = field.Value
+			case "retry-after-ms":
+				current.RetryAfterMillis = field.Value
 			}
 		}
 		hasEnded = frame.StreamEnded()

@@ -17,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"voltra.dev/voltra/payment"
 )
 
 const (
@@ -45,12 +47,12 @@ type Exchange struct {
 	isCanceled bool
 
 	// connection.mutex guards the following fields until the exchange is complete.
-	streamID   uint32
-	isComplete bool
-	Status     int
-	RetryAfter string
-	Content    []byte
-	Err        error
+	streamID                     uint32
+	isComplete                   bool
+	Status                       int
+	RetryAfter, RetryAfterMillis string
+	Content                      []byte
+	Err                          error
 }
 
 // eventKind is what arrives at the other end of the link.
@@ -108,7 +110,7 @@ func (t *Transport) Close() {
 	t.ticks.Wait()
 }
 
-// RoundTrip implements http.RoundTripper. Of the headers, it sends only Content-Type and returns only Retry-After.
+// RoundTrip implements http.RoundTripper. Of the headers, it sends only Content-Type and returns only Retry-After and Retry-After-Ms.
 func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	body, err := readBody(request)
 	if err != nil {
@@ -138,6 +140,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	if current.RetryAfter != "" {
 		response.Header.Set("Retry-After", current.RetryAfter)
+		response.Header.Set(payment.RetryAfterMillisHeader, current.RetryAfterMillis)
 	}
 	return response, nil
 }

@@ -263,3 +263,5 @@ func TestHashKeyringRejectsForgeries(t *testing.T) {
 		}
 	}
 }
+
+func (*scriptedMachine) SetSchedulingWait(time.Duration) {}

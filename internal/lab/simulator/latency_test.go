@@ -63,9 +63,6 @@ func TestLyingFifthKeepsTheLatencyOnNearlySaturatedProcessors(t *testing.T) {
 func TestOverloadOfLimitedLinksKeepsTheGoodput(t *testing.T) {
 	t.Parallel()
 	const goodputFailure = "under 80 percent of the capacity is final"
-	if knownbug.ExpectFailure(t, "KB24", goodputFailure) {
-		return
-	}
 	// The genesis has a peak rate of 200 payments/s, and the control shows that the links carry capacity.
 	const capacity, windowSeconds = 300, 10
 	config := getLatencyConfig(10, capacity, windowSeconds)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/wire"
@@ -65,9 +64,6 @@ func TestRequestsForOldBundlesKeepTheLatencyOnNearlyFullLinks(t *testing.T) {
 func TestRampBeyondLimitedLinksKeepsTheGoodputInEveryWindow(t *testing.T) {
 	t.Parallel()
 	const goodputFailure = "under 80 percent of the capacity is final"
-	if knownbug.ExpectFailure(t, "KB24", goodputFailure) {
-		return
-	}
 	const capacity, window = 300, 10 * time.Second
 	config := getLatencyConfig(10, 100, 20)
 	limitLinks(&config, 300*time.Microsecond, 5)

@@ -19,12 +19,8 @@ import (
 // NoProcessor is the ProcessorModel.Costs with which the event loop takes no time, and jobs a fixed one.
 const NoProcessor = "none"
 
-// These are the values of a node's backlog detector and of its delay metrics.
-const (
-	maxTickDelay      = 25 * time.Millisecond
-	maxVotingJobDelay = 50 * time.Millisecond
-	maxRoundInterval  = 300 * time.Millisecond
-)
+// maxRoundInterval is that of a node's delay metrics.
+const maxRoundInterval = 300 * time.Millisecond
 
 // ProcessorModel describes the processors of the shared machines. journal/processor-model.md has the calibration.
 type ProcessorModel struct {
@@ -111,13 +107,6 @@ func (v *validator) addPacketWork(packet *event) {
 	default:
 		v.addWork(threadTransport, processor.UnitDatagram, int(packet.size.datagramCount))
 	}
-}
-
-// detectBacklog runs at a tick that was due at dueStep.
-func (v *validator) detectBacklog(dueStep step) {
-	now, voting := v.shard.now, &v.process.workers[protocol.JobVoting]
-	v.process.hasBacklog = v.process.meter != nil &&
-		((now-dueStep).getDuration() > maxTickDelay || voting.isBusy && (now-voting.queuedAt).getDuration() > maxVotingJobDelay)
 }
 
 // recordDelay notes a stage of voltra_delay_seconds that began at start and ends now.

@@ -22,7 +22,7 @@ func (v *validator) receiveRequest(request *terminalRequest) {
 		now := v.getClock()
 		running.machine.Submit(now, gateway.Submission{
 			RequestID: running.lastRequestID, Payment: request.sale.payment, Attestors: request.Attestors, Deadline: now.Add(request.Wait),
-			Void: request.sale.void, HasBacklog: running.hasBacklog,
+			Void: request.sale.void, IsLowPriority: request.IsLowPriority,
 		})
 	}
 }
@@ -51,9 +51,13 @@ func (v *validator) sendReply(reply gateway.Reply) {
 	if reply.Stages != nil && request.sale.isAttested && !v.isByzantine && request.sale.record.Offset >= 0 {
 		v.shard.stages = append(v.shard.stages, *reply.Stages)
 	}
+	retryAfter := defaultRetryAfter
+	if reply.Overload != gateway.OverloadNone {
+		retryAfter = v.process.unwrapped.GetStatus().Admission.RetryAfter
+	}
 	members := v.process.ledger.GetGovernance().Current
 	v.sendToTerminal(request.sale, len(reply.Attestations), func() {
-		request.handleReply(reply)
+		request.handleReply(reply, retryAfter)
 		request.sale.followConfiguration(members)
 	})
 }

@@ -15,8 +15,8 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// retryAfter is the Retry-After of the HTTP statuses 429 and 503.
-const retryAfter = time.Second
+// defaultRetryAfter is the Retry-After of the HTTP statuses 429 and 503, unless the admission limit is the cause.
+const defaultRetryAfter = time.Second
 
 // terminal runs the gateway policy and the verification of the SDK. It has no receipt fallback.
 type terminal struct {
@@ -168,7 +168,7 @@ func (s *sale) storeResult() {
 	s.terminal.shard.results = append(s.terminal.shard.results, terminalResult{s.record, s.payment.ID})
 }
 
-func (r *terminalRequest) handleReply(reply gateway.Reply) {
+func (r *terminalRequest) handleReply(reply gateway.Reply, retryAfter time.Duration) {
 	current, home := r.sale, r.sale.terminal.shard
 	if home.config.LogsMessages {
 		home.logEvent("payment %d gets status %v, decline %q and %d attestations from %d", current.record.Index,

@@ -70,8 +70,6 @@ type process struct {
 	// While the process is paused or its event loop is busy, its input waits in inbox and deferredCalls.
 	isPaused, isBusy bool
 	deferredCalls    []func()
-	// hasBacklog is the result of detectBacklog at the latest tick.
-	hasBacklog bool
 
 	workers [protocol.JobClassCount]worker
 	jobCost time.Duration // what the running job has spent in the Store
@@ -233,8 +231,8 @@ func (v *validator) scheduleTick(delay step) {
 		if running.tickGeneration == generation {
 			v.deliverMessages(&running.inbox)
 			v.deliverMessages(&running.statusInbox)
+			running.machine.SetSchedulingWait((v.shard.now - dueStep).getDuration())
 			v.scheduleTickAt(running.machine.Tick(v.getClock()))
-			v.detectBacklog(dueStep)
 			v.answerWaitingQueries()
 			v.endTillWaits()
 			if running.recorder != nil {

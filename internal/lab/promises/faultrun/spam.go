@@ -23,8 +23,10 @@ const (
 	// spamCapacity sizes the genesis caps, and spamBaseRate is the recorder's rate.
 	spamCapacity, spamBaseRate = 1500, 100
 	overloadFactor             = 3
-	minGoodputPercent          = 80
+	minGoodputPercent          = 90
 	goodputWindow              = 10 * time.Second
+	// minBurstGoodputPercent applies to the measured capacity of full lanes, which includes their burst allowance.
+	minBurstGoodputPercent = 80
 	// measureCapacity raises the rate by a fifth in each rampStepTime, and ignores the first half of each step.
 	firstRampRate = 1000
 	rampStepTime  = 3 * time.Second
@@ -105,8 +107,12 @@ func injectSustainedOverload(r *run) {
 	var finalRates []int
 	r.exemptFromLatency(settleTime, func() { finalRates = r.sendOverload(crowd, capacity) })
 	r.sleepFor(coolDown)
-	if len(finalRates) > 0 && 100*slices.Min(finalRates) < minGoodputPercent*capacity {
-		r.requireSuccess(fmt.Errorf("the final payments/s by %s are %v, expected at least %d%% of the capacity of %d", goodputWindow, finalRates, minGoodputPercent, capacity))
+	minRate := capacity * minGoodputPercent / 100
+	if r.minCapacity > 0 {
+		minRate = max(r.minCapacity*minGoodputPercent, capacity*minBurstGoodputPercent) / 100
+	}
+	if len(finalRates) > 0 && slices.Min(finalRates) < minRate {
+		r.requireSuccess(fmt.Errorf("the final payments/s by %s are %v, expected at least %d with a capacity of %d", goodputWindow, finalRates, minRate, capacity))
 	}
 }
 

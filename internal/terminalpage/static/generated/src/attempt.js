@@ -7,6 +7,8 @@ const TIMEOUT_MARGIN_MILLIS = 1500;
 const MAX_REQUEST_GAP_MILLIS = 1000;
 const MAX_OVERLOAD_GAP_MILLIS = 4000;
 const RETRY_DELAY_MILLIS = 250;
+const MAX_REJECTION_LATENCY_MILLIS = RETRY_DELAY_MILLIS;
+const LATE_AGE_MILLIS = 2000;
 export class Attempt {
     #options;
     #startMillis = performance.now();
@@ -109,7 +111,8 @@ export class Attempt {
                 if (this.#inFlight.size > 0)
                     return now + RETRY_DELAY_MILLIS;
                 const isPaced = this.#isOverloaded || this.#retryMillis.has(gateway) || !this.#options.ranking.isProven(gateway);
-                const gapEnd = this.#lastSendMillis + Math.max(MAX_REQUEST_GAP_MILLIS, isPaced ? this.#overloadGapMillis : 0);
+                const backoffMillis = this.#isOverloaded && this.#overloadGapMillis > 0 ? this.#lastSendMillis - this.#startMillis : Infinity;
+                const gapEnd = this.#lastSendMillis + Math.max(Math.min(MAX_REQUEST_GAP_MILLIS, backoffMillis), isPaced ? this.#overloadGapMillis : 0);
                 if (now < gapEnd)
                     return gapEnd;
             }
@@ -129,6 +132,7 @@ export class Attempt {
     async #runRequest(gateway, sendMillis, waitMillis) {
         const { ranking, payer, sendRequest } = this.#options;
         const isProbe = this.#requestCount === 2 && gateway === this.#probedGateway;
+        const isLowPriority = this.#inFlight.size > 0 || sendMillis - this.#startMillis > LATE_AGE_MILLIS;
         const controller = new AbortController();
         const startTimer = () => setTimeout(() => controller.abort(), waitMillis + TIMEOUT_MARGIN_MILLIS);
         const request = { sendMillis, controller, timer: startTimer() };
@@ -141,7 +145,7 @@ export class Attempt {
         this.#inFlight.set(gateway, request);
         this.#retryMillis.set(gateway, sendMillis);
         ranking.recordRequest(gateway, sendMillis);
-        const answer = await sendRequest(gateway, waitMillis, controller.signal, restartTimeout);
+        const answer = await sendRequest(gateway, waitMillis, controller.signal, restartTimeout, isLowPriority);
         ranking.recordAnswer(gateway, sendMillis, performance.now());
         clearTimeout(request.timer);
         this.#inFlight.delete(gateway);
@@ -163,8 +167,9 @@ export class Attempt {
                 [this.#overloadGapMillis, this.#isOverloaded] = [Math.min(answer.retryAfterMillis ?? 0, MAX_OVERLOAD_GAP_MILLIS), Boolean(answer.isOverloaded)];
             if (!this.#verdict)
                 ranking.overload.recordFailure(now);
-            if (answer.isOverloaded && !isProbe && !this.#verdict)
-                ranking.overload.recordOverload(payer, gateway, now, now - sendMillis > ranking.getHedgeDelayMillis() / 2);
+            const isSlow = answer.kind === "unavailable" && Boolean(answer.retryAfterMillis) && now - sendMillis > MAX_REJECTION_LATENCY_MILLIS;
+            if ((answer.isOverloaded || isSlow) && !isProbe && !this.#verdict)
+                ranking.overload.recordOverload(payer, gateway, now, isSlow);
         }
         this.#wake();
     }

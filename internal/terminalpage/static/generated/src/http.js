@@ -54,7 +54,7 @@ export async function fetchJson(url, signal, body, onHeaders) {
     onHeaders?.(response.status);
     const text = response.body ? await readText(url, response.body, signal) : "";
     const { status, headers } = response;
-    const retryAfterMillis = 1000 * Number(headers.get("retry-after")) || 0;
+    const retryAfterMillis = Number(headers.get("retry-after-ms")) || 1000 * Number(headers.get("retry-after")) || 0;
     const fields = parseBody(text, status);
     const isSuccess = status === 200 || status === 202;
     const isFromGateway = isSuccess ? GATEWAY_FIELDS.some((name) => fields[name] !== undefined) : sanitizeCode(fields.code) !== "";

@@ -7,7 +7,7 @@ export class OverloadMeter {
     #verifiedMillis = [];
     #gatewayCount;
     #failureMillis = -Infinity;
-    #slowReportMillis = -Infinity;
+    #slowMillis = new Map();
     constructor(gatewayCount) {
         this.#gatewayCount = gatewayCount;
     }
@@ -20,7 +20,7 @@ export class OverloadMeter {
     }
     recordOverload(payer, gateway, nowMillis, isSlow) {
         if (isSlow)
-            this.#slowReportMillis = nowMillis;
+            setLatest(this.#slowMillis, gateway, nowMillis);
         this.recordRepetition(payer, nowMillis);
         setLatest(this.#gatewayMillis, gateway, nowMillis);
     }
@@ -36,7 +36,11 @@ export class OverloadMeter {
         return this.#gatewayMillis.size >= Math.min(MIN_OVERLOADED_GATEWAYS, this.#gatewayCount) && this.#payerMillis.size > this.#verifiedMillis.length + 1;
     }
     hasSlowReport(nowMillis) {
-        return nowMillis - this.#slowReportMillis <= OVERLOAD_MILLIS;
+        this.#dropExpired(nowMillis);
+        return this.#slowMillis.size > 0;
+    }
+    areLinksFull(nowMillis) {
+        return this.hasSlowReport(nowMillis) && this.#slowMillis.size >= Math.min(MIN_OVERLOADED_GATEWAYS, this.#gatewayCount);
     }
     isReportedOnlyByOthers(gateway) {
         return this.#gatewayMillis.size > 0 && !this.#gatewayMillis.has(gateway);
@@ -44,6 +48,7 @@ export class OverloadMeter {
     #dropExpired(nowMillis) {
         deleteBefore(this.#payerMillis, nowMillis - WINDOW_MILLIS);
         deleteBefore(this.#gatewayMillis, nowMillis - OVERLOAD_MILLIS);
+        deleteBefore(this.#slowMillis, nowMillis - OVERLOAD_MILLIS);
         while ((this.#verifiedMillis[0] ?? Infinity) < nowMillis - WINDOW_MILLIS)
             this.#verifiedMillis.shift();
     }

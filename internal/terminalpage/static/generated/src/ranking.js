@@ -70,7 +70,7 @@ export class Ranking {
         const hasBalance = this.#mayCharge(this.#requestBalance, paymentId) || this.#mayTakeReserve(awaitedGateways, nowMillis, paymentId);
         if (hasBalance && this.overload.isReportedOnlyByOthers(gateway) && !this.#suspectsFullLinks(nowMillis))
             return false;
-        return this.overload.isRetryHeld(nowMillis, () => this.#isAnyGatewaySilent(nowMillis)) && !this.mayHaveRoom(gateway, nowMillis);
+        return this.overload.isRetryHeld(nowMillis, () => this.#isAnyGatewaySilent(nowMillis)) && (this.overload.areLinksFull(nowMillis) || !this.mayHaveRoom(gateway, nowMillis));
     }
     mayHaveRoom(gateway, nowMillis) {
         const isPrompt = nowMillis - (this.#promptMillis.get(gateway) ?? -Infinity) <= MAX_PROMPT_AGE_MILLIS;
@@ -192,7 +192,7 @@ export class Ranking {
     }
     #suspectsFullLinks(nowMillis) {
         const hasSlowReport = this.overload.hasSlowReport(nowMillis);
-        return this.gateways.some((gateway) => (hasSlowReport || this.#answerMillis.has(gateway)) && this.getSilenceMillis(gateway) <= nowMillis);
+        return this.overload.areLinksFull(nowMillis) || this.gateways.some((gateway) => (hasSlowReport || this.#answerMillis.has(gateway)) && this.getSilenceMillis(gateway) <= nowMillis);
     }
     #addCredit(credit) {
         this.#requestBalance = Math.min(this.#requestBalance + credit, MAX_REQUEST_BALANCE);

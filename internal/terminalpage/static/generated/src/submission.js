@@ -112,11 +112,11 @@ export class Submission {
                 this.#recordNotices(response.body);
         }
     }
-    async #sendRequest(gateway, maxWaitMillis, signal, restartTimeout) {
+    async #sendRequest(gateway, maxWaitMillis, signal, restartTimeout, isLowPriority = false) {
         const voidBody = this.cancellationBody ?? (this.#voidRecipients.has(gateway) ? formatUnpayableVoid(this.signed) : undefined);
         this.#lastGateway = gateway;
         try {
-            const response = await this.#postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout);
+            const response = await this.#postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout, isLowPriority);
             if ("kind" in response)
                 return response;
             const { status, body, retryAfterMillis } = response;
@@ -136,9 +136,9 @@ export class Submission {
             return { kind: "failed", detail: error instanceof NotAGatewayError ? error.message : `the request failed with ${error.name}` };
         }
     }
-    async #postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout) {
+    async #postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout, isLowPriority) {
         const { link } = this.context;
-        const postOnce = (parameters, onSlowStart) => link.fetchJson(gateway, `/v1/${voidBody ? "voids" : "payments"}?${parameters}`, signal, voidBody ?? formatPayment(this.signed), onSlowStart);
+        const postOnce = (parameters, onSlowStart) => link.fetchJson(gateway, `/v1/${voidBody ? "voids" : "payments"}?${parameters}${isLowPriority ? "&priority=low" : ""}`, signal, voidBody ?? formatPayment(this.signed), onSlowStart);
         const classifyResponse = (response) => (response.status === 200 || response.status === 202 ? this.#verifyClaim(response, gateway, signal) : response);
         for (const reportWaitMillis of this.#postCount++ > 0 ? [0, maxWaitMillis] : []) {
             if (link.allowsConcurrentProofs() || this.#hasEnded)

@@ -1,4 +1,5 @@
 import { NoPaymentError } from "./errors.js";
+import { PollSchedule, RejectionError } from "./polls.js";
 import { runWithTimeout, waitMillis } from "./http.js";
 import { checkStart, findRepeat, getFirstEpoch } from "./sale_start.js";
 import { ProofLease } from "./slow_link.js";
@@ -32,6 +33,7 @@ export class SaleWait {
     #completion = new AbortController();
     #idleGateways = [];
     #failure = "";
+    #polls = new PollSchedule();
     #initialCollector;
     #firstReportMillis = Infinity;
     constructor(context, history, sale, options, onPayment) {
@@ -65,9 +67,14 @@ export class SaleWait {
         return Object.assign([...this.#received], { isComplete: false });
     }
     async #pollGateways(gateway, proofDelayMillis, isFirst, signal) {
+        if (performance.now() < (this.history.saturationEndMillis?.get(gateway) ?? -Infinity)) {
+            [gateway, proofDelayMillis] = [this.#replaceGateway(gateway), 0];
+            await waitMillis(this.#polls.reserveTurn(performance.now(), true), signal);
+        }
         for (let minIntervalMillis = 0; !signal.aborted;) {
             const startMillis = performance.now();
             let hasFailed = false;
+            let rejection;
             try {
                 if (await this.#askGateway(gateway, proofDelayMillis, signal))
                     continue;
@@ -75,14 +82,24 @@ export class SaleWait {
             catch (error) {
                 if (!signal.aborted)
                     [hasFailed, this.#failure] = [true, `gateway ${gateway}: ${error instanceof SyntaxError ? "the response is not JSON" : error.message}`];
+                if (error instanceof RejectionError)
+                    rejection = error;
             }
-            if (hasFailed || !isFirst) {
-                this.#idleGateways.push(gateway);
-                gateway = this.#idleGateways.shift();
+            if (rejection?.isOverloaded) {
+                (this.history.saturationEndMillis ??= new Map()).set(gateway, performance.now() + Math.min(rejection.retryAfterMillis, SLICE_MILLIS));
+                proofDelayMillis = 0;
             }
+            if (hasFailed || !isFirst)
+                gateway = this.#replaceGateway(gateway);
+            if (rejection)
+                await waitMillis(this.#polls.reserveTurn(performance.now(), rejection.isOverloaded), signal);
             await waitMillis(minIntervalMillis - (performance.now() - startMillis), signal);
             minIntervalMillis = MIN_POLL_INTERVAL_MILLIS;
         }
+    }
+    #replaceGateway(previous) {
+        this.#idleGateways.push(previous);
+        return this.#idleGateways.shift();
     }
     async #askGateway(gateway, proofDelayMillis, signal, hasReported = false) {
         if (proofDelayMillis === 0) {

@@ -3,6 +3,7 @@ import { formatAttestorsParameter, parseAttestations } from "./attestation.js";
 import { decodeHex, encodeHex } from "./bytes.js";
 import { fetchJson, sanitizeCode, waitMillis } from "./http.js";
 import { computePaymentId } from "./payment.js";
+import { RejectionError } from "./polls.js";
 import { parseSequenceFields } from "./ranged.js";
 import { verifyInclusion } from "./receipt.js";
 import { findClaimedRepeat, selectAttestations } from "./sale_start.js";
@@ -71,7 +72,9 @@ export class SaleReader {
             if (mismatch)
                 throw new Error(mismatch);
         });
-        const { status, body } = await Promise.race([response, checkedNetwork.then(() => response)]);
+        const { status, body, retryAfterMillis } = await Promise.race([response, checkedNetwork.then(() => response)]);
+        if (body.code === "overloaded" || body.code === "not_ready")
+            throw new RejectionError(`HTTP ${status} ${body.code}`, body.code === "overloaded", retryAfterMillis);
         if (status !== 200 || !Array.isArray(body.payments))
             throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
         if (body.payments.length === 0)

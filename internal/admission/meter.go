@@ -1,0 +1,122 @@
+// Package admission decides how much new work a gateway takes. It does no I/O and reads no clock.
+//
+// It has one signal: the queue delay, which is the time that queues add to the latency of a payment. A Meter measures
+// it for each Resource, and a Controller keeps the greatest near TargetDelay. Slow rounds alone, as in a partition
+// or with slow disks, are no queue delay, because declines would not relieve them. See journal/queue-delay-admission.md.
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"voltra.dev/voltra/internal/protocol"
+)
+
+// TargetDelay is the queue delay of the admitted payments in an overload.
+const TargetDelay = 400 * time.Millisecond
+
+const (
+	// A payment waits about this many times for a thread, for the verification of batches and for a link.
+	schedulingWaitCount, verificationWaitCount, linkWaitCount = 6, 2, 4
+	// The Meter reports the median of windowTickCount ticks, so a pause of any length is no queue delay.
+	windowTickCount = 7
+	// statementLifetime exceeds the interval between a member's refreshes.
+	statementLifetime = time.Second
+)
+
+// Resource names a queue.
+type Resource uint8
+
+// The values of Resource.
+const (
+	ResourceLanes Resource = iota
+	// ResourceLinks stands for this validator's link and those of the others.
+	ResourceLinks
+	// ResourceSample stands for the processors of the other validators.
+	ResourceSample
+	ResourceProcessors
+	ResourceCount
+)
+
+// String returns the label of the resource in metrics.
+func (r Resource) String() string { return [...]string{"lanes", "links", "sample", "processors"}[r] }
+
+// Delays holds the queue delay of each Resource.
+type Delays [ResourceCount]time.Duration
+
+// GetNetworkDelay returns the delay that no other lane or gateway would avoid.
+func (d *Delays) GetNetworkDelay() time.Duration { return max(d[ResourceLinks], d[ResourceSample]) }
+
+// Waits holds single waits, as measured at one tick.
+type Waits struct {
+	// Scheduling is the wait of the event loop or of a request for a thread.
+	Scheduling time.Duration
+	// Verification is the age of the oldest batch that is not verified yet.
+	Verification time.Duration
+	// Link is the time that a message between two validators spends in queues.
+	Link time.Duration
+}
+
+// GetProcessorDelay returns the queue delay of ResourceProcessors if every tick had these waits.
+func (w Waits) GetProcessorDelay() time.Duration {
+	return max(schedulingWaitCount*w.Scheduling, verificationWaitCount*w.Verification)
+}
+
+// Meter measures the Delays, except that of the lanes. The zero value is ready.
+type Meter struct {
+	tickCount         int
+	processors, links [windowTickCount]time.Duration
+	statements        map[protocol.ValidatorIndex]statement
+	stated            []time.Duration // scratch space
+	delays            Delays
+}
+
+type statement struct {
+	delays    Delays
+	expiresAt time.Time
+}
+
+// GetStatement returns the delays of this validator's own processors and link, for its status.
+func (m *Meter) GetStatement() (processorDelay, linkDelay time.Duration) {
+	return findMedian(m.processors), findMedian(m.links)
+}
+
+// RecordStatement notes a member's result of GetStatement.
+func (m *Meter) RecordStatement(now time.Time, member protocol.ValidatorIndex, processorDelay, linkDelay time.Duration) {
+	if m.statements == nil {
+		m.statements = map[protocol.ValidatorIndex]statement{}
+	}
+	m.statements[member] = statement{Delays{ResourceSample: processorDelay, ResourceLinks: linkDelay}, now.Add(statementLifetime)}
+}
+
+// RecordTick updates the Delays.
+func (m *Meter) RecordTick(now time.Time, waits Waits, sample []protocol.ValidatorIndex) {
+	index := m.tickCount % windowTickCount
+	m.tickCount++
+	m.processors[index], m.links[index] = waits.GetProcessorDelay(), linkWaitCount*waits.Link
+	processorDelay, linkDelay := m.GetStatement()
+	m.delays = Delays{
+		ResourceLinks: max(linkDelay, m.findStatedDelay(now, sample, ResourceLinks)), ResourceSample: m.findStatedDelay(now, sample, ResourceSample),
+		ResourceProcessors: processorDelay,
+	}
+}
+
+// findStatedDelay returns the greatest delay that over a third of the sample states. So the faulty fifth alone cannot raise it.
+func (m *Meter) findStatedDelay(now time.Time, sample []protocol.ValidatorIndex, resource Resource) time.Duration {
+	m.stated = append(m.stated[:0], make([]time.Duration, len(sample)+1)...)
+	for index, member := range sample {
+		if latest := m.statements[member]; now.Before(latest.expiresAt) {
+			m.stated[index] = latest.delays[resource]
+		}
+	}
+	slices.Sort(m.stated)
+	return m.stated[len(sample)-len(sample)/3]
+}
+
+// GetDelays returns the result of the latest tick.
+func (m *Meter) GetDelays() Delays { return m.delays }
+
+func findMedian(window [windowTickCount]time.Duration) time.Duration {
+	slices.Sort(window[:])
+	return window[windowTickCount/2]
+}

@@ -1,0 +1,23 @@
+package replica
+
+import (
+	"time"
+
+	"voltra.dev/voltra/internal/admission"
+)
+
+// minProbedDelay is the queue delay of the statuses from which the link is probed in each tick.
+const minProbedDelay = admission.TargetDelay / 16
+
+// SetSchedulingWait implements Machine.
+func (r *Replica) SetSchedulingWait(wait time.Duration) { r.waits.Scheduling = wait }
+
+// measureQueueDelays runs in each tick. Statuses show a change of the links at once, but they also wait for
+// their senders' disks. Echoes do not, so they must confirm half of the delay.
+func (r *Replica) measureQueueDelays(now time.Time) {
+	statusDelay := r.reads.MeasureQueueDelay(now)
+	link := r.prober.Tick(now, r.config.Timing.Tick, statusDelay >= minProbedDelay)
+	r.waits.Verification, r.waits.Link = r.fastPath.MeasureVerificationDelay(now), min(statusDelay, 2*link.QueueDelay)
+	r.queueDelays.RecordTick(now, r.waits, r.leases.GetSample(r.getOpenEpoch().GetNumber()).Members)
+	r.gateway.SetQueueDelays(r.queueDelays.GetDelays())
+}

@@ -1,0 +1,69 @@
+# Admission by queue delay
+
+Code: `internal/admission`, `gateway/controller.go`, `httplimit/saturation.go`, `failover/polls.go`. The rules are in [limits.md](../docs/reference/limits.md#admission).
+This entry replaces the controllers of [admission.md](admission.md). Written by a model.
+
+## Problem
+
+With checkouts, five validators on one core completed up to 980 a second in a ramp, and none from twice that rate on. A stall of 0.3 s cost 4 to 10 s, and limited links collapsed ([KB24](bugs/kb24-collapse-under-overload.md)).
+The causes were:
+
+- A connection's throttle passed 15% more than was admitted, and counted the declines of blocked payments. By reading, over 13% of those drive it to 1/128 on idle cores.
+- Tills' waits had no admission. A declined payment cost nine held requests, and an admitted one three.
+- The HTTP/2 filter stopped once its share of the client's window was used up, and the handler then rejected nothing either. The lab's client renewed that window after 512 MiB.
+- Gateways behind a free link saw no congestion, and kept the other link full. All gateways repeated their forwards while the first ones were still queued.
+
+## Design
+
+| Removed | Replaced by |
+|---|---|
+| Thresholds for ticks, jobs, the run queue and two shares of late statuses; two pause detectors | One delay with one target. A median of ticks ignores a pause |
+| The throttle's share of each connection | A window of open submissions, which only a decline at the limit closes |
+| `Retry-After: 4`, and status 503 for 3 s after an outage | `Retry-After-Ms` from 100 on. The standard header has whole seconds |
+
+Round pacing, the gateways' retry budget and the SDKs' overload meter remain. They pace statuses and retries, and admit nothing.
+
+Validators state their delays in statuses and not in batch headers. Eight batchers are too few for a robust quantile: four or more are faulty in 5.6% of the terms.
+The weights of the waits are tuned, not derived.
+
+## Processors
+
+Single runs of 5 processes on one shared core, continental, 1,472-byte datagrams, 500,000 wallets, a timeout of 8 s, and a surge of 20 s. The machine was noisy. Rows are cumulative.
+
+| Version | Offered/s | Goodput by 10 s |
+|---|---|---|
+| Plain submissions, whose ramp ends near 2,100/s. An integral controller, with a target of 33 ms for a thread | 7,500 | 1,210; 592. The limit fell to 16 at each spike |
+| 67 ms; a slow base, divided by the excess | 7,000 | 1,433; 1,865 |
+| A reader with a backlog yields its thread; blocked payments close no window; ranged payments | 7,000 | 2,329; 3,267 |
+| Checkouts, whose ramp ends near 900/s. Waits for unpaid sales get 429 | 3,000 | 641; 139 |
+| They do for the whole overload, and tills pace status 503 too | 3,000 | 397; 418 |
+| A rejecting reader yields too, and a till obeys `Retry-After` across its waits | 2,100 | 829; 1,085 |
+
+Before the last row, 7,500 checkouts/s against a capacity of about 1,300 on quiet cores completed almost none. A rejection costs about 10 us, half of it in HPACK, and a failed checkout caused ten.
+
+## Links
+
+Simulator, 10 validators, five to a link of 3.3 MB/s. The figure is the worst 10 s of the ramp test in each of eight seeds, and 2,400 passes.
+
+| Version | Final payments |
+|---|---|
+| Each gateway uses its own link's delay, and adds it to the timeout of a missing entry | 153 to 3,493 |
+| Not kept: a terminal doubles its hedge delay after two lost hedges | 106 to 3,581 |
+| Not kept, singly: a budget of 8; no retries on full links; a median of 3 ticks; the cube of the excess; three times the delay in the timeout | The worst seed had at most 323 |
+| Validators also state their link's delay | 2,346 to 3,472 |
+| **The delay also postpones the retry of an undecided entry** | 2,639 to 3,513 |
+
+**Wrong guess: that the terminals' retries kept the links full.** They were 1,300 requests/s of a possible 4,400. The shards of the other gateways' payments did.
+
+A weight of 6 for links reacted sooner, but a reduced simulation at the peak load has a link delay of 50 to 80 ms, and then began to limit. With 30 payments/s and links that the statuses alone congest, declines
+only lost payments, so the network's delay counts from 100 entries/s.
+
+## Changed tests
+
+| Test | Change |
+|---|---|
+| The tests of the throttle, the backlog detector and both pause detectors | Replaced by tests of the window, the scheduling meter and the median |
+| The controller's model tests | Moved to `admission`, with the same limits |
+| Three tests of the start of shedding in the lanes | They allow four rounds instead of one, which replaces the pause detector |
+| `sustained-processors` | 90% instead of 80% |
+| `sustained-lanes` | Also 90% of the genesis caps. Its ramp measures about 1,715/s, which includes the lanes' burst allowance, so that bound stays 80% |
