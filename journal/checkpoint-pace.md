@@ -55,6 +55,8 @@ A till whose three gateways have all crashed still waits for its timeout.
 
 ## What remains
 
+[A later step](stalled-checkpoints.md) has changed the figures of this section.
+
 **At the load of 2,000 validators, the target is missed.** These are single reduced runs with 30% cut off:
 
 | Load | Before | After |

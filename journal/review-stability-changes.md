@@ -35,6 +35,8 @@ Expected failure: `TestThirdOfTheProvidersCannotLowerTheRate`.
 
 ## KB571: a faulty leader lengthens the next view
 
+**Fixed** by the [step timeout](stalled-checkpoints.md#failed-leaders).
+
 A leader that proposes and then stops looks like a slow network, so the next view gets 3 s instead of 1.9 s, and the one after it up to 4.5 s. That costs time only if its leader fails too.
 The [time of a refusal](../docs/reference/promises.md) is weaker by that much: a failed leader added 1.5 s, and can add 4.5 s.
 Expected failure: `TestFaultyLeaderCannotLengthenTheNextView`.

@@ -142,8 +142,8 @@ func NewCoordinator(config Config) *Coordinator {
 		retryInterval:  min(100*time.Millisecond+time.Duration(members.CountBudgetedValidators())*100*time.Microsecond, config.ViewTimeout/4),
 		isEnvelopeSeen: map[uint32]bool{}, isFaulty: map[protocol.ValidatorIndex]bool{}, isVerifying: map[verification]bool{},
 		repeatedBytes: peerbudget.New(repeatedLimits), earlyReports: map[protocol.ValidatorIndex][]byte{},
-		review:        reviewState{isBatchValid: map[protocol.Hash]bool{}},
-		holdings:      holdings{fetched: map[protocol.Hash]*lane.Sealed{}, isLogged: map[protocol.Hash]bool{}, isChecked: map[*lane.Sealed]bool{}},
+		review:   reviewState{isBatchValid: map[protocol.Hash]bool{}},
+		holdings: holdings{fetched: map[protocol.Hash]*lane.Sealed{}, isLogged: map[protocol.Hash]bool{}, isChecked: map[*lane.Sealed]bool{}},
 	}
 	c.leaders = protocol.Memoize(config.Cache, "checkpoint/leaders", func() protocol.Hash { return c.root },
 		func() LeaderOrder { return NewLeaderOrder(members, config.Previous) })
