@@ -153,7 +153,10 @@ func (c *Client) certifyHeader(ctx context.Context, gateway string, header *ledg
 		return err
 	}
 	network := c.config.Network
-	if err := receipt.VerifyHeader(network.GetID(), network.quorum, network.verifier.Keyring, header, proof.Certificate); err != nil {
+	if err = network.state.Load().VerifyHeader(header, proof.Certificate); err == nil {
+		err = network.recordHeader(header)
+	}
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnproven, err)
 	}
 	root.isVerified.Store(true)

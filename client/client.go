@@ -1,5 +1,5 @@
 // Package client is the Go SDK of Voltra. A Client submits payments through gateways that may stall
-// or lie, and verifies each outcome against the validator keys of the genesis. A Wallet signs
+// or lie, and verifies each outcome against the validator keys, which it follows from the genesis. A Wallet signs
 // payments and keeps their sequence numbers across crashes. docs/integration.md is the guide.
 package client
 
@@ -66,6 +66,7 @@ type Client struct {
 	checks           gatewayChecks
 	link             linkMeter
 	certified        certifiedRoots
+	updates          updateDownloads
 	contestedLimiter *rate.Limiter
 	collector        failover.Collector // guarded by mutex
 	// wasWaitEmpty is true if the latest wait has ended without a payment.
@@ -79,6 +80,8 @@ type Client struct {
 
 	mutex    sync.Mutex // guards terminal and its attempts
 	terminal *failover.Terminal
+	// orderVerifier identifies the configuration for which terminal draws its order. mutex guards it.
+	orderVerifier *failover.Verifier
 }
 
 // New returns a client. It sends no request.
@@ -100,9 +103,10 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{config: config, terminal: failover.NewTerminal(failover.Config{
-		GatewayCount: len(gateways), ValidatorCount: config.Network.validatorCount, Random: rand.New(rand.NewChaCha8(seed)),
+		GatewayCount: len(gateways), ValidatorCount: config.Network.getValidatorCount(), Random: rand.New(rand.NewChaCha8(seed)),
 	})}
 	c.checks.dates, c.checks.networkCheckTimes = map[string]dateSample{}, map[string]time.Time{}
+	c.updates.lock = make(chan struct{}, 1)
 	c.contestedLimiter = rate.NewLimiter(maxContestedPollRate, maxContestedPollRate)
 	if config.HTTPClient != nil {
 		c.httpClient = *config.HTTPClient

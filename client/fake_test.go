@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -14,12 +13,12 @@ import (
 	"testing"
 	"time"
 
-	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/merkle"
 	"voltra.dev/voltra/internal/receipt"
+	"voltra.dev/voltra/internal/trust/trusttest"
 	"voltra.dev/voltra/payment"
 )
 
@@ -34,7 +33,10 @@ var (
 type fakeNetwork struct {
 	*Network
 	genesis  *genesis.Genesis
+	members  *trusttest.Network
 	keyrings []*keyring.Keyring
+
+	validatorCount, quorum int
 
 	mutex   sync.Mutex
 	balance uint64
@@ -47,19 +49,19 @@ type fakeNetwork struct {
 
 func newFakeNetwork(t testing.TB, validatorCount int) *fakeNetwork {
 	t.Helper()
-	f := &fakeNetwork{balance: genesis.TestWalletBalance, bodies: map[string]int{}}
-	var options genesis.Options
-	for index := range validatorCount {
-		seed := sha256.Sum256(fmt.Appendf(nil, "validator %d", index))
-		_, transportKey := genesis.DeriveTransportKey(seed)
-		options.Validators = append(options.Validators, genesis.Validator{
-			PublicKey: keyring.DerivePublicKey(seed), TransportKey: transportKey, Address: fmt.Sprintf("127.0.0.1:%d", 7000+index),
-		})
-		f.keyrings = append(f.keyrings, keyring.New(seed, nil))
-	}
-	f.genesis = requireValue(genesis.NewWithTestWallets(options, 2))
+	return newFakeNetworkOf(trusttest.NewNetwork(validatorCount, 0))
+}
+
+func newFakeNetworkOf(members *trusttest.Network) *fakeNetwork {
+	f := &fakeNetwork{genesis: members.Genesis, members: members, balance: genesis.TestWalletBalance, bodies: map[string]int{}}
 	f.Network = requireValue(ParseNetwork(f.genesis.Encode()))
+	f.selectLatestMembers()
 	return f
+}
+
+func (f *fakeNetwork) selectLatestMembers() {
+	latest := f.members.GetLatest()
+	f.keyrings, f.validatorCount, f.quorum = f.members.ListSigners(latest), len(latest.Validators), latest.Parameters.Quorum
 }
 
 func requireValue[T any](value T, err error) T {
@@ -93,16 +95,14 @@ func (f *fakeNetwork) attestOutcome(id payment.ID, status payment.Status, epoch 
 func (f *fakeNetwork) buildReceipt(id payment.ID, signerCount int) payment.Receipt {
 	tree := merkle.Build([][32]byte{{1}, merkle.HashLeaf(id[:]), {3}})
 	header := &ledger.Header{NetworkID: f.GetID(), Number: fakeEpoch, PaymentCount: 3, PaymentsRoot: tree.GetRoot()}
+	if latest := f.members.GetLatest(); latest.Number > 0 {
+		header.Number, header.UpgradeNumber, header.ConfigurationRoot = latest.FirstEpoch, 1, latest.Hash
+	}
 	return receipt.Build(id, header, f.buildCertificate(header, signerCount), 1, tree.GetPath(1))
 }
 
 func (f *fakeNetwork) buildCertificate(header *ledger.Header, signerCount int) []byte {
-	certificate := agreement.Certificate{Epoch: header.Number + 1, PreviousRoot: header.ComputeRoot()}
-	for signer := range signerCount {
-		certificate.Signers = append(certificate.Signers, uint16(signer))
-		certificate.Signatures = append(certificate.Signatures, f.keyrings[signer].Sign(certificate.ComputeDigest(f.GetID(), agreement.PhaseCommit)))
-	}
-	return certificate.Encode()
+	return f.members.CertifyHeader(f.members.GetLatest(), header, signerCount)
 }
 
 // applyVoid spends the coin of the target if the void is authorized and next in sequence. It reports whether

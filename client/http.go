@@ -52,14 +52,26 @@ func (e *statusError) showsConnection() bool {
 }
 
 // sendRequest returns the body of a gateway's response, and an error unless its status is 200 or 202. A nil body selects GET.
+// After a success, Config.Network has the configuration that the response names.
 func (c *Client) sendRequest(ctx context.Context, target string, body []byte) ([]byte, error) {
+	content, header, err := c.exchangeMessages(ctx, target, body)
+	if err == nil {
+		err = c.followConfiguration(ctx, getBaseURL(target), header)
+	}
+	return content, err
+}
+
+func getBaseURL(target string) string { return target[:max(strings.LastIndex(target, "/v1/"), 0)] }
+
+// exchangeMessages is sendRequest without the update of Config.Network.
+func (c *Client) exchangeMessages(ctx context.Context, target string, body []byte) ([]byte, http.Header, error) {
 	method, reader := http.MethodGet, io.Reader(nil)
 	if body != nil {
 		method, reader = http.MethodPost, bytes.NewReader(body)
 	}
 	request, err := http.NewRequestWithContext(ctx, method, target, reader)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if body != nil {
 		request.Header["Content-Type"] = []string{"application/json"}
@@ -67,9 +79,9 @@ func (c *Client) sendRequest(ctx context.Context, target string, body []byte) ([
 	sendTime := time.Now()
 	response, err := c.httpClient.Do(request)
 	if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
-		return nil, cmp.Or(context.Cause(ctx), urlError.Err) // Callers name the gateway, and the URL is long.
+		return nil, nil, cmp.Or(context.Cause(ctx), urlError.Err) // Callers name the gateway, and the URL is long.
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer func() { _ = response.Body.Close() }() // The body is read-only.
 	headerTime := time.Now()
@@ -81,10 +93,10 @@ func (c *Client) sendRequest(ctx context.Context, target string, body []byte) ([
 	throttled := &throttledBody{ReadCloser: response.Body, ctx: ctx, client: c, target: target}
 	if _, err := content.ReadFrom(io.LimitReader(throttled, maxResponseBytes+1)); err != nil {
 		c.link.recordResponse(request.URL.Host, sendTime, headerTime, 0)
-		return nil, cmp.Or(context.Cause(ctx), err)
+		return nil, nil, cmp.Or(context.Cause(ctx), err)
 	}
 	if content.Len() > maxResponseBytes {
-		return nil, fmt.Errorf("response exceeds %d bytes", maxResponseBytes)
+		return nil, nil, fmt.Errorf("response exceeds %d bytes", maxResponseBytes)
 	}
 	isFromGateway := slices.ContainsFunc(gatewayFields, func(field []byte) bool { return bytes.Contains(content.Bytes(), field) })
 	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusAccepted {
@@ -92,11 +104,11 @@ func (c *Client) sendRequest(ctx context.Context, target string, body []byte) ([
 		isFromGateway, err = failure.Code != "", failure
 	}
 	if !isFromGateway {
-		return nil, cmp.Or(err, errNotAGateway)
+		return nil, nil, cmp.Or(err, errNotAGateway)
 	}
 	c.checks.recordDate(request.URL.Host, dateSample{response.Header.Get("Date"), sendTime, headerTime})
 	c.link.recordResponse(request.URL.Host, sendTime, headerTime, content.Len())
-	return content.Bytes(), err
+	return content.Bytes(), response.Header, err
 }
 
 func newStatusError(response *http.Response, content []byte) *statusError {

@@ -1,19 +1,33 @@
 package client
 
 import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
 	"voltra.dev/voltra/internal/failover"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyfile"
-	"voltra.dev/voltra/internal/keyring"
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
 )
 
-// Network is the trust anchor of a client: the validator keys and thresholds of one genesis.
-// It is safe for concurrent use. Clients that share it also share its cache of verified signatures.
+// ErrTrustExpired means that the validators have changed since the genesis, and that the Network has verified no checkpoint of the last 400 days.
+var ErrTrustExpired = trust.ErrExpired
+
+// Network is the trust anchor of a client: the validators of one genesis, and their certified changes, which a Client adds by itself.
+// It is safe for concurrent use. Clients that share it also share those changes and its cache of verified signatures.
 type Network struct {
-	verifier       failover.Verifier
-	validatorCount int
-	quorum         int
+	state       atomic.Pointer[networkState]
+	updateMutex sync.Mutex
+}
+
+// networkState is immutable. verifier is that of the latest configuration.
+type networkState struct {
+	trust.Anchor
+	verifier *failover.Verifier
 }
 
 // LoadNetwork reads a genesis file. Obtain it from a source that you trust, never from a gateway,
@@ -31,20 +45,73 @@ func newNetwork(g *genesis.Genesis, err error) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Network{
-		verifier: failover.Verifier{
-			NetworkID:  g.NetworkID,
-			Keyring:    keyring.New([32]byte{}, g.GetPublicKeys()),
-			Thresholds: g.AttestationThresholds,
-			Cache:      failover.NewSignatureCache(len(g.Validators)),
-		},
-		validatorCount: len(g.Validators),
-		quorum:         g.Parameters.Quorum,
-	}, nil
+	n, chain := &Network{}, trust.NewChain(g)
+	n.state.Store(&networkState{trust.NewAnchor(chain, time.Now()), newVerifier(chain)})
+	return n, nil
+}
+
+func newVerifier(chain *trust.Chain) *failover.Verifier {
+	latest := chain.GetLatest()
+	count := latest.Parameters.ValidatorCount
+	return &failover.Verifier{
+		NetworkID: chain.NetworkID, Keyring: latest.Keyring,
+		Thresholds: failover.SelectThresholds(count, latest.AttestationThresholds), Cache: failover.NewSignatureCache(count),
+	}
 }
 
 // GetID returns the hash of the genesis.
-func (n *Network) GetID() payment.NetworkID { return n.verifier.NetworkID }
+func (n *Network) GetID() payment.NetworkID { return n.state.Load().NetworkID }
+
+// GetConfigurationNumber returns how many changes of the validators n has verified.
+func (n *Network) GetConfigurationNumber() uint64 { return n.state.Load().GetLatest().Number }
+
+func (n *Network) getValidatorCount() int {
+	return n.state.Load().GetLatest().Parameters.ValidatorCount
+}
+
+// EncodeState returns what n has verified since the genesis. Store it, and pass it to RestoreState after the next start,
+// which otherwise trusts the keys of the genesis again. It holds no proof, so protect it like the genesis file.
+func (n *Network) EncodeState() []byte { return n.state.Load().Encode() }
+
+// RestoreState continues from a result of EncodeState of either SDK, unless n has a later configuration.
+func (n *Network) RestoreState(encoded []byte) error {
+	return n.replaceAnchor(func(current trust.Anchor) (trust.Anchor, error) {
+		restored, err := current.DecodeAnchor(encoded)
+		if err != nil || restored.GetLatest().Number < current.GetLatest().Number {
+			return current, err
+		}
+		return restored, nil
+	})
+}
+
+// ApplyUpdate verifies and adds one result of Client.FetchUpdates. The error matches ErrUnproven.
+func (n *Network) ApplyUpdate(update []byte) error {
+	if err := n.replaceAnchor(func(current trust.Anchor) (trust.Anchor, error) { return current.ApplyUpdate(time.Now(), update) }); err != nil {
+		return fmt.Errorf("%w: change of the validators: %w", ErrUnproven, err)
+	}
+	return nil
+}
+
+// recordHeader renews the trust periods by a verified header, or returns ErrTrustExpired.
+func (n *Network) recordHeader(header *ledger.Header) error {
+	return n.replaceAnchor(func(current trust.Anchor) (trust.Anchor, error) { return current.RecordHeader(time.Now(), header) })
+}
+
+func (n *Network) replaceAnchor(computeNext func(trust.Anchor) (trust.Anchor, error)) error {
+	n.updateMutex.Lock()
+	defer n.updateMutex.Unlock()
+	current := n.state.Load()
+	anchor, err := computeNext(current.Anchor)
+	if err != nil {
+		return err
+	}
+	next := &networkState{anchor, current.verifier}
+	if anchor.Chain != current.Chain {
+		next.verifier = newVerifier(anchor.Chain)
+	}
+	n.state.Store(next)
+	return nil
+}
 
 // CreateKeyFile writes a random seed for payment.NewKey to path, with mode 0600. If path exists,
 // the error matches fs.ErrExist.

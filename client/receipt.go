@@ -14,6 +14,7 @@ import (
 
 // VerifyReceipt checks offline that fields match expected and that proof shows the payment as final.
 // It returns the checkpoint that applied the payment. The error matches ErrSaleMismatch or ErrUnproven.
+// If the validators had changed before that checkpoint, n needs those changes: see Client.FetchUpdates.
 func (n *Network) VerifyReceipt(fields *payment.Payment, proof *payment.Receipt, expected Sale) (payment.Checkpoint, error) {
 	if err := expected.checkPayment(fields); err != nil {
 		return payment.Checkpoint{}, err
@@ -22,7 +23,7 @@ func (n *Network) VerifyReceipt(fields *payment.Payment, proof *payment.Receipt,
 }
 
 func (n *Network) verifyReceipt(id payment.ID, proof *payment.Receipt) (payment.Checkpoint, error) {
-	header, err := receipt.Verify(n.GetID(), n.quorum, n.verifier.Keyring, id, proof)
+	header, err := n.state.Load().VerifyReceipt(id, proof)
 	if err != nil {
 		return payment.Checkpoint{}, fmt.Errorf("%w: %w", ErrUnproven, err)
 	}
@@ -94,6 +95,9 @@ func (c *Client) awaitReceipt(ctx context.Context, gateway string, id payment.ID
 }
 
 func (c *Client) fetchReceipt(ctx context.Context, gateway string, id payment.ID) (payment.Receipt, error) {
+	if err := c.config.Network.state.Load().CheckExpiry(time.Now()); err != nil {
+		return payment.Receipt{}, fmt.Errorf("%w: %w", ErrUnproven, err)
+	}
 	proof, err := fetchJSON[payment.Receipt](ctx, c, gateway+"/v1/payments/"+id.String()+"/receipt")
 	if err == nil {
 		_, err = c.config.Network.verifyReceipt(id, &proof)

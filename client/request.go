@@ -124,14 +124,11 @@ func (s *submission) postOnce(ctx context.Context, request failover.Request, tar
 	c := s.client
 	gateway := c.config.Gateways[request.Gateway]
 	target := gateway + targetPrefix + request.FormatQuery()
-	if !c.config.TrustGateways && len(request.Attestors) > 0 {
-		target += "&attestors=" + payment.EncodeAttestors(request.Attestors)
-	}
-	content, err := c.sendRequest(ctx, target, body)
+	content, attestors, err := c.requestOutcomes(ctx, target, body, len(request.Attestors) > 0)
 	if err != nil {
 		return s.classifyFailure(ctx, gateway, err)
 	}
-	return s.classifyResponse(s.id, content)
+	return s.classifyResponse(ctx, attestors, s.id, content)
 }
 
 // recordDecline reports whether err is a decline that a void is to follow. It first waits for Config.OnDeclined.
@@ -183,7 +180,7 @@ func (s *submission) classifyFailure(ctx context.Context, gateway string, err er
 	return result
 }
 
-func (s *submission) classifyResponse(id payment.ID, content []byte) reply {
+func (s *submission) classifyResponse(ctx context.Context, attestors attestorOrder, id payment.ID, content []byte) reply {
 	response, err := decodeResponse(content)
 	if err == nil && response.PaymentID != id {
 		err = fmt.Errorf("response is about payment %s", response.PaymentID)
@@ -198,11 +195,8 @@ func (s *submission) classifyResponse(id payment.ID, content []byte) reply {
 	case s.client.config.TrustGateways:
 		result.evidence = EvidenceTrust
 	default:
-		attestations, err := payment.DecodeAttestations(response.Attestations)
-		if err == nil {
-			outcome := payment.Outcome{ID: id, Status: response.Status, Epoch: response.Epoch}
-			err = failover.VerifyAttestations(&s.client.config.Network.verifier, s.attempt.GetOrder(), outcome, s.sale.selectAttestations(outcome.Epoch, attestations))
-		}
+		outcome := payment.Outcome{ID: id, Status: response.Status, Epoch: response.Epoch}
+		err := s.client.verifyAttestations(ctx, attestors, s.sale, outcome, response.Attestations)
 		if result.evidence = EvidenceAttestations; err != nil {
 			result.answer.Kind, result.err = failover.AnswerUnproven, fmt.Errorf("%w: %w", ErrUnproven, err)
 		}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -49,8 +48,7 @@ func (b *throttledBody) Read(buffer []byte) (int, error) {
 	if b.byteCount += count; b.byteCount <= unthrottledBytes || count == 0 {
 		return count, err
 	}
-	gateway := b.target[:max(strings.LastIndex(b.target, "/v1/"), 0)]
-	limiter, _ := b.client.byteLimiters.LoadOrStore(gateway, rate.NewLimiter(throttledBytesPerSecond, maxResponseBytes))
+	limiter, _ := b.client.byteLimiters.LoadOrStore(getBaseURL(b.target), rate.NewLimiter(throttledBytesPerSecond, maxResponseBytes))
 	sleepFor(b.ctx, limiter.(*rate.Limiter).ReserveN(time.Now(), min(count, b.byteCount-unthrottledBytes)).Delay())
 	return count, cmp.Or(err, context.Cause(b.ctx))
 }

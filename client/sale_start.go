@@ -126,11 +126,12 @@ func (c *Client) listSaleKeys(ctx context.Context, fetchClaims claimSource, minE
 
 // fetchPaidClaim returns the claim of gateway that fields is paid, if it makes one. Only the attestations of that claim get a wait.
 func (c *Client) fetchPaidClaim(ctx context.Context, gateway string, fields *payment.Payment) ([]reportedPayment, error) {
-	order, attestors := c.getAttestorsParameter()
+	var attestors attestorOrder
 	var response payment.Response
-	for _, parameters := range []string{"wait_ms=0", fmt.Sprintf("wait_ms=%d%s", failover.WaitSlice.Milliseconds(), attestors)} {
-		content, err := c.sendRequest(ctx, gateway+"/v1/outcomes?"+parameters, (&payment.Signed{Payment: *fields}).AppendJSON(nil))
-		if err == nil {
+	for _, wait := range []time.Duration{0, failover.WaitSlice} {
+		target := fmt.Sprintf("%s/v1/outcomes?wait_ms=%d", gateway, wait.Milliseconds())
+		content, named, err := c.requestOutcomes(ctx, target, (&payment.Signed{Payment: *fields}).AppendJSON(nil), wait > 0)
+		if attestors = named; err == nil {
 			response, err = decodeResponse(content)
 		}
 		if err != nil || !response.Status.IsPaid() {
@@ -138,7 +139,7 @@ func (c *Client) fetchPaidClaim(ctx context.Context, gateway string, fields *pay
 		}
 	}
 	result := Result{PaymentID: fields.ComputeID(c.config.Network.GetID()), Status: response.Status, Epoch: response.Epoch, Gateway: gateway}
-	return []reportedPayment{{ReceivedPayment{result, *fields}, response.Attestations, order}}, nil
+	return []reportedPayment{{ReceivedPayment{result, *fields}, response.Attestations, attestors}}, nil
 }
 
 func (s *SaleStart) getFirstEpoch() uint64 { return s.Checkpoint + 2 }

@@ -53,7 +53,7 @@ func (m *linkMeter) isFast() bool {
 }
 
 func (c *Client) allowsConcurrentProofs() bool {
-	return c.config.TrustGateways || c.config.Network.validatorCount <= maxSmallValidatorCount || c.link.isFast()
+	return c.config.TrustGateways || c.config.Network.getValidatorCount() <= maxSmallValidatorCount || c.link.isFast()
 }
 
 type restartTimerKey struct{}

@@ -313,6 +313,6 @@ func BenchmarkSubmit(b *testing.B) {
 		}
 	}
 	b.Run("cached", submitRepeatedly)
-	f.verifier.Cache = nil
+	f.state.Load().verifier.Cache = nil
 	b.Run("uncached", submitRepeatedly)
 }

@@ -14,6 +14,7 @@ import (
 
 	"voltra.dev/voltra/internal/failover"
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/payment"
 )
@@ -31,8 +32,9 @@ func TestVectors(t *testing.T) {
 	// These thresholds are unsafe. They exercise the prefix rule with few validators.
 	f.genesis.AttestationThresholds = []params.AttestationThreshold{{PrefixLength: 2, RequiredCount: 2}, {PrefixLength: 5, RequiredCount: 3}, {PrefixLength: 10, RequiredCount: 5}}
 	f.genesis.Seal()
+	f.members.Changes = membership.NewHistory(f.genesis).ListChanges()
 	f.Network = requireValue(newNetwork(f.genesis, nil))
-	f.verifier.Cache = nil
+	f.state.Load().verifier.Cache = nil
 	signed := f.signPayment(0, 350)
 
 	var attestorCounts []object
@@ -47,6 +49,7 @@ func TestVectors(t *testing.T) {
 		"accounts":        buildAccountVectors(f),
 		"attestor_counts": attestorCounts, "attestors": object{"validators": attestors, "parameter": payment.EncodeAttestors(attestors)},
 		"receipt": object{"payment": signed, "receipt": f.buildReceipt(signed.ComputeID(f.GetID()), f.quorum), "rivals": buildRivalVectors(f, signed)}, "voids": buildVoidVectors(t, f.GetID()),
+		"configurations": buildUpdateVectors(t, f, signed),
 	}, "", "  ")), '\n')
 	if *updateVectors {
 		requireValue(0, os.WriteFile(vectorsPath, encoded, 0o644))
@@ -164,9 +167,9 @@ func buildAttestationVectors(t *testing.T, f *fakeNetwork, signed *payment.Signe
 		response := payment.Response{PaymentID: id, Status: vector.status, Epoch: fakeEpoch, Attestations: payment.EncodeAttestations(vector.attestations)}
 		outcome := payment.Outcome{ID: id, Status: vector.status, Epoch: fakeEpoch}
 		// The second pass finds the valid signatures in the cache.
-		f.verifier.Cache = failover.NewSignatureCache(f.validatorCount)
+		f.state.Load().verifier.Cache = failover.NewSignatureCache(f.validatorCount)
 		for range 2 {
-			err := failover.VerifyAttestations(&f.verifier, failover.NewOrder(order), outcome, requireValue(payment.DecodeAttestations(response.Attestations)))
+			err := failover.VerifyAttestations(f.state.Load().verifier, failover.NewOrder(order), outcome, requireValue(payment.DecodeAttestations(response.Attestations)))
 			if (err == nil) != vector.isValid {
 				t.Errorf("%s: error is %v", vector.name, err)
 			}

@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"voltra.dev/voltra/internal/failover"
-	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/payment"
 )
 
@@ -18,7 +16,7 @@ import (
 type reportedPayment struct {
 	ReceivedPayment
 	attestations []byte
-	order        *failover.Order
+	attestors    attestorOrder
 }
 
 func sleepFor(ctx context.Context, duration time.Duration) {
@@ -78,11 +76,8 @@ func (r *saleReader) verifyClaim(ctx context.Context, claim *reportedPayment) er
 		claim.Evidence = EvidenceTrust
 		return nil
 	}
-	attestations, err := payment.DecodeAttestations(claim.attestations)
-	if err == nil {
-		outcome := payment.Outcome{ID: claim.PaymentID, Status: claim.Status, Epoch: claim.Epoch}
-		err = failover.VerifyAttestations(&c.config.Network.verifier, claim.order, outcome, r.sale.selectAttestations(claim.Epoch, attestations))
-	}
+	outcome := payment.Outcome{ID: claim.PaymentID, Status: claim.Status, Epoch: claim.Epoch}
+	err := c.verifyAttestations(ctx, claim.attestors, r.sale, outcome, claim.attestations)
 	if claim.Evidence = EvidenceAttestations; err == nil {
 		return nil
 	}
@@ -95,12 +90,8 @@ func (r *saleReader) verifyClaim(ctx context.Context, claim *reportedPayment) er
 
 func (r *saleReader) fetchPayments(ctx context.Context, baseURL string, query saleQuery) (reported []reportedPayment, err error) {
 	c := r.client
-	order, attestors := c.getAttestorsParameter()
 	target := fmt.Sprintf("%s/v1/sales/%s/%s?amount=%d&wait_ms=%d&other_amounts=%t&min_epoch=%d&limit=%d",
 		baseURL, r.sale.payee, r.sale.reference, r.sale.amount, query.wait.Milliseconds(), query.hasOtherAmounts, query.minEpoch, query.limit)
-	if query.asksForProof {
-		target += attestors
-	}
 	if len(query.knownIDs) > 0 {
 		target += "&known=" + strings.Join(query.knownIDs, ",")
 	}
@@ -114,7 +105,11 @@ func (r *saleReader) fetchPayments(ctx context.Context, baseURL string, query sa
 			cancel(err)
 		}
 	}()
-	response, err := fetchJSON[payment.SaleResponse](ctx, c, target)
+	var response payment.SaleResponse
+	content, attestors, err := c.requestOutcomes(ctx, target, nil, query.asksForProof)
+	if err == nil {
+		err = decodeJSON(content, &response)
+	}
 	if cause := context.Cause(ctx); errors.Is(cause, ErrWrongNetwork) {
 		return nil, cause
 	}
@@ -137,7 +132,7 @@ func (r *saleReader) fetchPayments(ctx context.Context, baseURL string, query sa
 			return nil, fmt.Errorf("response repeats the known payment %s", result.PaymentID)
 		}
 		result.setRepeat(&payment.Response{AgeMillis: claim.AgeMillis}, r.sale, r.startTime, time.Now())
-		reported = append(reported, reportedPayment{ReceivedPayment{result, fields}, claim.Attestations, order})
+		reported = append(reported, reportedPayment{ReceivedPayment{result, fields}, claim.Attestations, attestors})
 	}
 	return reported, nil
 }
@@ -157,16 +152,4 @@ func (r *saleReader) decodeFields(claim *payment.SalePayment, query *saleQuery) 
 		fields.Sequence = fields.MinSequence
 	}
 	return fields, err
-}
-
-// getAttestorsParameter returns the client's order, and the suffix of a query string that names its attestors, which is empty with Config.TrustGateways.
-func (c *Client) getAttestorsParameter() (order *failover.Order, suffix string) {
-	c.mutex.Lock()
-	order = c.terminal.GetOrder(time.Now())
-	c.mutex.Unlock()
-	if c.config.TrustGateways {
-		return order, ""
-	}
-	_, attestorCount := params.ChooseAttestorCount(c.config.Network.validatorCount)
-	return order, "&attestors=" + payment.EncodeAttestors(order.GetPrefix(attestorCount))
 }

@@ -23,6 +23,7 @@ import (
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/archive"
 	"voltra.dev/voltra/internal/config"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/internal/storage/storagetest"
@@ -138,7 +139,8 @@ func BenchmarkArchive(b *testing.B) {
 func benchmarkArchiveQueries(b *testing.B, chain *storagetest.Chain, opened *archive.Archive, ids [receiptRoundCount][]payment.ID) {
 	network, token := chain.Genesis, strings.Repeat("t", 32)
 	handler := api.NewServer(api.Config{
-		Limits: config.GetDefault().API, NetworkID: network.NetworkID, Backend: archiveBackend{Archive: opened}, Registry: prometheus.NewRegistry(), Logger: slog.Default(),
+		Limits: config.GetDefault().API, NetworkID: network.NetworkID, Membership: membership.NewHistory(network),
+		Backend: archiveBackend{Archive: opened}, Registry: prometheus.NewRegistry(), Logger: slog.Default(),
 	})
 	handler.SetArchive(opened, token)
 	server := httptest.NewServer(handler)

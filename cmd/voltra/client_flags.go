@@ -26,6 +26,7 @@ const maxInputFileBytes = 4 << 20
 // clientFlags selects the network and the gateways of a command.
 type clientFlags struct {
 	genesisPath, devnetDirectory string
+	statePath                    string
 	gateways                     []string
 	timeout                      time.Duration
 	trustGateways                bool
@@ -37,8 +38,13 @@ func (f *clientFlags) addNetworkFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.devnetDirectory, "devnet", "", "directory of a running devnet, which supplies the genesis and the gateways (default $VOLTRA_DEVNET)")
 }
 
+func (f *clientFlags) addStateFlag(command *cobra.Command) {
+	command.Flags().StringVar(&f.statePath, "network-state", "", "file that keeps the verified changes of the validators (default $VOLTRA_NETWORK_STATE, or in the user's configuration directory)")
+}
+
 func (f *clientFlags) addFlags(command *cobra.Command, defaultTimeout time.Duration) {
 	f.addNetworkFlags(command)
+	f.addStateFlag(command)
 	command.Flags().StringSliceVar(&f.gateways, "gateway", nil, "base URL of a validator; repeat for failover (default $VOLTRA_GATEWAYS, separated by commas)")
 	command.Flags().DurationVar(&f.timeout, "timeout", defaultTimeout, "time to wait for the answer")
 	command.Flags().BoolVar(&f.trustGateways, "trust-gateway", false, "accept outcomes without evidence; only for gateways that you operate")
@@ -79,7 +85,11 @@ func (f *clientFlags) loadNetwork() (*client.Network, error) {
 	if f.genesisPath == "" {
 		return nil, cli.NewUsageError("--genesis or --devnet is required")
 	}
-	return client.LoadNetwork(f.genesisPath)
+	network, err := client.LoadNetwork(f.genesisPath)
+	if err != nil {
+		return nil, err
+	}
+	return network, f.restoreState(network.GetID(), network.RestoreState)
 }
 
 // clientSession is a client and a context that ends after --timeout.
@@ -109,6 +119,11 @@ func (f *clientFlags) runSession(command *cobra.Command, run func(clientSession)
 		return cli.ExitError{Code: cli.ExitUsage, Err: err}
 	}
 	defer sdk.Close()
+	defer func(loadedState []byte) {
+		if err := f.saveState(network, loadedState); err != nil { // The exit code must remain that of the payment.
+			command.PrintErrf("warning: --network-state is not saved: %v\n", err)
+		}
+	}(network.EncodeState())
 	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 	defer cancel()
 	return run(clientSession{Client: sdk, ctx: ctx, network: network})

@@ -147,6 +147,8 @@ func TestValidatorsJoinChangeKeysAndLeaveDuringPayments(t *testing.T) {
 			paymentCount.Add(1)
 		}
 	})
+	terminal := f.newTerminal()
+	payer.Go(func() { terminal.submitPayments(ctx, t) })
 	first := f.admitNewcomer()
 
 	// One validator misses two changes, and the successor starts from an image that configuration 1 has certified.
@@ -187,6 +189,7 @@ func TestValidatorsJoinChangeKeysAndLeaveDuringPayments(t *testing.T) {
 		sendRequest("GET", f.urls[joined]+"/v1/archive", nil, &coverage)
 		return len(coverage.Ranges) == 1 && coverage.Ranges[0].LastCheckpoint >= epoch
 	})
+	terminal.verifyHistory(t, f.urls[joined])
 	f.urls = []string{f.urls[0], f.urls[absent], f.urls[joined], f.urls[successor]}
 	f.expectSameSnapshot(epoch)
 }

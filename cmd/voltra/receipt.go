@@ -21,6 +21,8 @@ const receiptTimeout = 20 * time.Second
 type receiptFile struct {
 	Payment *payment.Signed  `json:"payment"`
 	Receipt *payment.Receipt `json:"receipt"`
+	// Updates proves the changes of the validators since the genesis.
+	Updates [][]byte `json:"updates,omitempty"`
 }
 
 func decodeReceiptFile(content []byte) (file receiptFile, err error) {
@@ -65,7 +67,11 @@ func newReceiptFetchCommand() *cobra.Command {
 				if err != nil {
 					return addExitCode(err)
 				}
-				return writeDocument(command, outputPath, receiptFile{&signed, &proof}, &signed.Payment)
+				updates, err := session.FetchUpdates(session.ctx)
+				if err != nil {
+					return addExitCode(err)
+				}
+				return writeDocument(command, outputPath, receiptFile{&signed, &proof, updates}, &signed.Payment)
 			})
 		},
 	}
@@ -103,6 +109,11 @@ func newReceiptVerifyCommand() *cobra.Command {
 			if _, err := file.Payment.Verify(network.GetID()); err != nil && file.Payment.Signature != (payment.Signature{}) {
 				return addExitCode(err)
 			}
+			for _, update := range file.Updates {
+				if err := network.ApplyUpdate(update); err != nil {
+					return addExitCode(err)
+				}
+			}
 			checkpoint, err := network.VerifyReceipt(&file.Payment.Payment, file.Receipt, expected)
 			if err != nil {
 				return addExitCode(err)
@@ -115,6 +126,7 @@ func newReceiptVerifyCommand() *cobra.Command {
 		},
 	}
 	flags.addNetworkFlags(command)
+	flags.addStateFlag(command)
 	sale.addFlags(command)
 	return command
 }

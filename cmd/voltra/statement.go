@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,7 @@ import (
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/devnet"
 	"voltra.dev/voltra/internal/statement"
+	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
 )
 
@@ -82,6 +84,7 @@ time. A number or a date is included in the period. A time ends the period befor
 	}
 	flags := command.Flags()
 	options.addNetworkFlags(command)
+	options.addStateFlag(command)
 	flags.StringSliceVar(&options.gateways, "gateway", nil, "base URL of a validator; the first one in archive mode is used (default $VOLTRA_GATEWAYS)")
 	flags.StringVar(&options.keyPath, "key", "", "key file of the account")
 	flags.StringVar(&options.tokenPath, "token-file", "", "instead of --key: the file "+statement.TokenFileName+" of the archive's directory; needs a single --gateway")
@@ -177,7 +180,21 @@ func exportStatement(ctx context.Context, options *statementOptions, address pay
 	if err != nil {
 		return nil, err
 	}
-	period, err := statement.ResolvePeriod(ctx, network, source, address, from, to)
+	chain := trust.NewChain(network)
+	if err := options.restoreState(network.NetworkID, func(encoded []byte) error {
+		anchor, err := chain.DecodeAnchor(encoded)
+		if err != nil {
+			return err
+		}
+		chain = anchor.Chain
+		return anchor.CheckExpiry(time.Now())
+	}); err != nil {
+		return nil, err
+	}
+	if chain, err = source.UpdateChain(ctx, chain); err != nil {
+		return nil, err
+	}
+	period, err := statement.ResolvePeriod(ctx, chain, source, address, from, to)
 	if err != nil {
 		return nil, err
 	}
@@ -190,7 +207,7 @@ func exportStatement(ctx context.Context, options *statementOptions, address pay
 		return nil, err
 	}
 	defer func() { _, _ = spool.Close(), os.Remove(spool.Name()) }() // the content is synced, copied or abandoned by then
-	summary, err := statement.Export(ctx, network, source, address, period.Range, spool)
+	summary, err := statement.Export(ctx, chain, source, address, period.Range, spool)
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,7 @@ import (
 	"voltra.dev/voltra/internal/httplimit/h2filter"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
 )
 
@@ -139,6 +140,7 @@ func NewServer(configuration Config) *Server {
 	s.registerStatusRoutes()
 	s.registerStopCheckRoute()
 	s.registerArchiveRoutes()
+	s.registerConfigurationRoute()
 	s.mux.Handle("GET /metrics", s.limitScrapes(promhttp.HandlerFor(configuration.Registry, promhttp.HandlerOpts{})))
 	s.mux.HandleFunc("/", s.rejectRoute)
 	return s
@@ -174,6 +176,7 @@ func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request)
 		s.writeProblem(writer, s.chooseRejection().problem)
 		return
 	}
+	s.setConfigurationHeader(writer)
 	s.mux.ServeHTTP(writer, request)
 }
 
@@ -189,7 +192,7 @@ func (s *Server) applyCORS(writer http.ResponseWriter, request *http.Request) (i
 		return false
 	}
 	header.Set("Access-Control-Allow-Origin", origin)
-	header.Set("Access-Control-Expose-Headers", "Retry-After, "+payment.RetryAfterMillisHeader+", Date")
+	header.Set("Access-Control-Expose-Headers", "Retry-After, "+payment.RetryAfterMillisHeader+", Date, "+trust.ConfigurationHeader)
 	if request.Method != http.MethodOptions {
 		return false
 	}

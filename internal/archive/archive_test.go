@@ -21,6 +21,7 @@ import (
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/internal/storage/imagefile"
 	"voltra.dev/voltra/internal/storage/storagetest"
+	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
 )
 
@@ -143,7 +144,7 @@ func listExpectedIDs(chain *storagetest.Chain, address payment.Address, period s
 func (a *testArchive) requireStatement(t testing.TB, address payment.Address, period statement.Range) *statement.Summary {
 	t.Helper()
 	var output bytes.Buffer
-	summary, err := statement.Export(t.Context(), a.chain.Genesis, a, address, period, &output)
+	summary, err := statement.Export(t.Context(), trust.NewChain(a.chain.Genesis), a, address, period, &output)
 	require.NoError(t, err)
 	rows, err := csv.NewReader(&output).ReadAll()
 	require.NoError(t, err)
@@ -267,7 +268,7 @@ func TestGapStartsAnotherRange(t *testing.T) {
 		archive.requireStatement(t, chain.State.GetKey(0), period)
 	}
 	for _, period := range []statement.Range{newRange(2, 10), newRange(8, 11), newRange(9, 12)} {
-		if _, err := statement.Export(t.Context(), chain.Genesis, archive, chain.State.GetKey(0), period, io.Discard); !errors.Is(err, statement.ErrNotCovered) {
+		if _, err := statement.Export(t.Context(), trust.NewChain(chain.Genesis), archive, chain.State.GetKey(0), period, io.Discard); !errors.Is(err, statement.ErrNotCovered) {
 			t.Errorf("the export of %v returned %v, expected ErrNotCovered", period, err)
 		}
 	}
@@ -306,7 +307,7 @@ func TestExportRejectsLyingArchive(t *testing.T) {
 	archive.requireStatement(t, address, period)
 	requireRejected := func(name string) {
 		t.Helper()
-		if _, err := statement.Export(t.Context(), chain.Genesis, archive, address, period, io.Discard); !errors.Is(err, statement.ErrVerification) {
+		if _, err := statement.Export(t.Context(), trust.NewChain(chain.Genesis), archive, address, period, io.Discard); !errors.Is(err, statement.ErrVerification) {
 			t.Errorf("%s: Export returned %v, expected ErrVerification", name, err)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/internal/storage/storagetest"
+	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
 )
 
@@ -42,7 +43,7 @@ func TestArchiveOfTheFirstReleaseIsMigratedInTheBackground(t *testing.T) {
 	require.Eventually(t, func() bool { return archive.countRows(t, legacyTablePayments) == 0 }, time.Minute, 10*time.Millisecond)
 	var debitCount uint64
 	for index := range chain.Accounts.CountAccounts() {
-		summary, err := statement.Export(t.Context(), network, archive, chain.State.GetKey(index), newRange(1, 4), io.Discard)
+		summary, err := statement.Export(t.Context(), trust.NewChain(network), archive, chain.State.GetKey(index), newRange(1, 4), io.Discard)
 		require.NoError(t, err)
 		debitCount += summary.Closing.NextSequence
 	}
@@ -61,7 +62,7 @@ func TestReleasedArchiveServesStatementsAndRestoresADirectory(t *testing.T) {
 	require.EqualValues(t, 9, archive.GetHealth().LastCheckpoint)
 	exportStatement := func() string {
 		var output strings.Builder
-		summary, err := statement.Export(t.Context(), network, archive, payment.NewKey(genesis.DeriveTestWalletSeed(0)).GetAddress(), newRange(1, 8), &output)
+		summary, err := statement.Export(t.Context(), trust.NewChain(network), archive, payment.NewKey(genesis.DeriveTestWalletSeed(0)).GetAddress(), newRange(1, 8), &output)
 		require.NoError(t, err)
 		require.Equal(t, 12, summary.PaymentCount)
 		return output.String()

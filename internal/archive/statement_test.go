@@ -14,6 +14,7 @@ import (
 
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/internal/storage/storagetest"
+	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
 )
 
@@ -41,7 +42,7 @@ func (s periodSource) resolvePeriod(t *testing.T, fromText, toText string) (stat
 	from, fromErr := statement.ParseBound(fromText, false)
 	to, toErr := statement.ParseBound(toText, true)
 	require.NoError(t, errors.Join(fromErr, toErr))
-	return statement.ResolvePeriod(t.Context(), s.chain.Genesis, s, s.chain.State.GetKey(0), from, to)
+	return statement.ResolvePeriod(t.Context(), trust.NewChain(s.chain.Genesis), s, s.chain.State.GetKey(0), from, to)
 }
 
 func (a *testArchive) getTime(number uint64) time.Time {
@@ -174,7 +175,7 @@ func TestExportRejectsFalseRowsThatBalance(t *testing.T) {
 			archive.recomputeID(t, credit)
 			archive.recomputeID(t, debit)
 		}
-		_, err := statement.Export(t.Context(), chain.Genesis, archive, address, period, io.Discard)
+		_, err := statement.Export(t.Context(), trust.NewChain(chain.Genesis), archive, address, period, io.Discard)
 		assert.ErrorIs(t, err, statement.ErrVerification, name)
 	}
 }

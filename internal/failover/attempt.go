@@ -292,7 +292,7 @@ func (a *Attempt) findTried(gateway int) *triedGateway {
 func (a *Attempt) startRequest(now time.Time, gateway int) Request {
 	wait := min(max(a.deadline.Sub(now)-responseMargin, 0), maxWait)
 	request := Request{
-		Number: a.requestCount, Gateway: gateway, Attestors: a.order.GetPrefix(a.terminal.attestorCount),
+		Number: a.requestCount, Gateway: gateway, Attestors: a.order.GetAttestors(),
 		Wait: wait, Timeout: now.Add(wait + timeoutMargin), IsLowPriority: a.inFlightCount > 0 || now.Sub(a.startTime) > lateAge,
 	}
 	tried := a.findTried(gateway)

@@ -20,7 +20,6 @@ import (
 	"slices"
 	"time"
 
-	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/retrybudget"
 	"voltra.dev/voltra/payment"
 )
@@ -89,8 +88,7 @@ type lateRequest struct {
 
 // Terminal holds what a client learns across payments.
 type Terminal struct {
-	config        Config
-	attestorCount int
+	config Config
 
 	order       *Order
 	orderExpiry time.Time
@@ -125,14 +123,18 @@ func NewTerminal(config Config) *Terminal {
 		budget:       retrybudget.New(baseRequestBalance),
 		reserve:      retrybudget.New(baseRequestBalance),
 	}
-	_, terminal.attestorCount = params.ChooseAttestorCount(config.ValidatorCount)
 	for gateway := range terminal.ranking {
 		terminal.ranking[gateway] = int32(gateway)
 	}
 	return terminal
 }
 
-// GetOrder returns the validator order. Only time causes a new draw: if a retry did, a gateway could
+// ReplaceValidators discards the order. Call it only for a verified change of the validators.
+func (t *Terminal) ReplaceValidators(validatorCount int) {
+	t.config.ValidatorCount, t.order = validatorCount, nil
+}
+
+// GetOrder returns the validator order. Only time and ReplaceValidators cause a new draw: if a retry did, a gateway could
 // fail requests until a draw favors the faulty validators.
 func (t *Terminal) GetOrder(now time.Time) *Order {
 	if t.order == nil || !now.Before(t.orderExpiry) {

@@ -40,7 +40,25 @@ func DrawOrder(validatorCount int, random *rand.Rand) *Order {
 // GetPrefix returns the first count validators. The result is read-only.
 func (o *Order) GetPrefix(count int) []protocol.ValidatorIndex { return o.validators[:count:count] }
 
-// Verifier holds what a client knows about a network from its genesis.
+// GetAttestors returns the prefix that a request names. The result is read-only.
+func (o *Order) GetAttestors() []protocol.ValidatorIndex {
+	_, namedCount := params.ChooseAttestorCount(len(o.validators))
+	return o.GetPrefix(namedCount)
+}
+
+// SelectThresholds omits the thresholds after the one for exactly the named attestors. No honest answer needs
+// them, and the faulty validators would meet that of f+1 with one revoked key (R22).
+func SelectThresholds(validatorCount int, thresholds []params.AttestationThreshold) []params.AttestationThreshold {
+	_, namedCount := params.ChooseAttestorCount(validatorCount)
+	for index, threshold := range thresholds {
+		if threshold.PrefixLength == namedCount {
+			return thresholds[:index+1]
+		}
+	}
+	return thresholds
+}
+
+// Verifier holds what a client knows about one configuration of a network.
 type Verifier struct {
 	NetworkID  payment.NetworkID
 	Keyring    protocol.Keyring

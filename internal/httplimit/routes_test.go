@@ -8,8 +8,10 @@ import (
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/payment"
 )
 
@@ -30,7 +32,7 @@ func (backend) GetCertifiedHeader(uint64) (*ledger.Header, []byte, bool) { retur
 func init() {
 	httplimit.NewTestRoutes = func(limits config.API, genesisFile []byte, validator httplimit.TestBackend) (*httplimit.Limiter, httplimit.TestRoutes) {
 		server := api.NewServer(api.Config{
-			Limits: limits, ValidatorCount: 5, GenesisFile: genesisFile,
+			Limits: limits, ValidatorCount: 5, GenesisFile: genesisFile, Membership: membership.NewHistory(&genesis.Genesis{}),
 			Backend: backend{TestBackend: validator}, Registry: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
 		})
 		return server.Limiter, server

@@ -32,7 +32,13 @@ type Summary struct {
 
 // Encode returns the only encoding of s.
 func (s *Summary) Encode() []byte {
-	encoded := wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint([]byte{summaryVersion}, s.Number), s.FirstEpoch), s.ProtocolVersion)
+	encoded := s.AppendRules(wire.AppendUvarint(wire.AppendUvarint([]byte{summaryVersion}, s.Number), s.FirstEpoch))
+	return slices.Concat(encoded, s.PreviousHash[:], s.VotingKeysHash[:], s.DetailsHash[:])
+}
+
+// AppendRules appends the protocol version, the parameters and the attestation thresholds.
+func (s *Summary) AppendRules(encoded []byte) []byte {
+	encoded = wire.AppendUvarint(encoded, s.ProtocolVersion)
 	for _, field := range s.Parameters.ListFields() {
 		encoded = wire.AppendUvarint(encoded, *field)
 	}
@@ -40,7 +46,7 @@ func (s *Summary) Encode() []byte {
 	for _, threshold := range s.AttestationThresholds {
 		encoded = wire.AppendUvarint(wire.AppendUvarint(encoded, threshold.PrefixLength), threshold.RequiredCount)
 	}
-	return slices.Concat(encoded, s.PreviousHash[:], s.VotingKeysHash[:], s.DetailsHash[:])
+	return encoded
 }
 
 // ReadSummary is the inverse of Summary.Encode.
@@ -48,7 +54,17 @@ func ReadSummary(reader *wire.Reader) *Summary {
 	if reader.ReadUint8() != summaryVersion {
 		reader.Fail()
 	}
-	s := &Summary{Number: reader.ReadUvarint(), FirstEpoch: reader.ReadUvarint(), ProtocolVersion: reader.ReadInt(math.MaxUint8)}
+	s := &Summary{Number: reader.ReadUvarint(), FirstEpoch: reader.ReadUvarint()}
+	s.ReadRules(reader)
+	for _, hash := range []*protocol.Hash{&s.PreviousHash, &s.VotingKeysHash, &s.DetailsHash} {
+		reader.ReadInto(hash[:])
+	}
+	return s
+}
+
+// ReadRules is the inverse of AppendRules.
+func (s *Summary) ReadRules(reader *wire.Reader) {
+	s.ProtocolVersion = reader.ReadInt(math.MaxUint8)
 	for _, field := range s.Parameters.ListFields() {
 		*field = reader.ReadInt(params.MaxValidatorCount)
 	}
@@ -56,10 +72,6 @@ func ReadSummary(reader *wire.Reader) *Summary {
 		threshold := params.AttestationThreshold{PrefixLength: reader.ReadInt(params.MaxValidatorCount), RequiredCount: reader.ReadInt(params.MaxValidatorCount)}
 		s.AttestationThresholds = append(s.AttestationThresholds, threshold)
 	}
-	for _, hash := range []*protocol.Hash{&s.PreviousHash, &s.VotingKeysHash, &s.DetailsHash} {
-		reader.ReadInto(hash[:])
-	}
-	return s
 }
 
 // ComputeHash returns the hash of the configuration of s, which must not be that of the genesis.

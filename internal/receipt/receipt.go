@@ -29,6 +29,18 @@ func Build(id payment.ID, header *ledger.Header, certificate []byte, leafIndex i
 
 // Verify checks that receipt proves payment id on network, and returns the certified header.
 func Verify(network payment.NetworkID, quorum int, keyring protocol.Keyring, id payment.ID, receipt *payment.Receipt) (*ledger.Header, error) {
+	header, err := VerifyPath(network, id, receipt)
+	if err != nil {
+		return nil, err
+	}
+	if err := VerifyHeader(network, quorum, keyring, header, receipt.Certificate); err != nil {
+		return nil, err
+	}
+	return header, nil
+}
+
+// VerifyPath is Verify without the check of the certificate, so the header that it returns is unverified.
+func VerifyPath(network payment.NetworkID, id payment.ID, receipt *payment.Receipt) (*ledger.Header, error) {
 	if receipt.PaymentID != id {
 		return nil, fmt.Errorf("receipt is for payment %s, expected %s", receipt.PaymentID, id)
 	}
@@ -44,9 +56,6 @@ func Verify(network payment.NetworkID, quorum int, keyring protocol.Keyring, id 
 	}
 	if !IsPathValid(nil, header, payment.HashPaymentLeaf(id, receipt.Sequence), receipt.LeafIndex, receipt.Path) {
 		return nil, errors.New("path does not lead from the payment to the payments root of the header")
-	}
-	if err := VerifyHeader(network, quorum, keyring, header, receipt.Certificate); err != nil {
-		return nil, err
 	}
 	return header, nil
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
 )
 
@@ -22,6 +23,8 @@ const (
 	// A request that gets status 429 or 503 is made up to maxAttempts times, retryDelay apart.
 	maxAttempts = 10
 	retryDelay  = time.Second
+
+	archivePath = "/v1/archive"
 )
 
 // Source is an archive. Nothing that it returns is trusted.
@@ -67,12 +70,28 @@ func (c *Client) SetHTTPClient(httpClient *http.Client) { c.httpClient = httpCli
 
 // GetCoverage returns the checkpoints that the archive covers.
 func (c *Client) GetCoverage(ctx context.Context) (*Coverage, error) {
-	return fetchJSON[Coverage](ctx, c, "", nil)
+	return fetchJSON[Coverage](ctx, c, archivePath, nil)
+}
+
+// UpdateChain returns chain with the changes of the validators that the archive proves.
+func (c *Client) UpdateChain(ctx context.Context, chain *trust.Chain) (*trust.Chain, error) {
+	var fetchError error
+	chain, _, err := chain.FetchUpdates(func(previousNumber uint64) ([]byte, error) {
+		response, err := fetchJSON[trust.UpdateResponse](ctx, c, trust.UpdatePath, url.Values{"after": {strconv.FormatUint(previousNumber, 10)}})
+		if fetchError = err; err != nil {
+			return nil, err
+		}
+		return response.Update, nil
+	})
+	if err != nil && fetchError == nil {
+		err = newVerificationError("change of the validators: %w", err)
+	}
+	return chain, err
 }
 
 // FindCheckpoint implements PeriodSource.
 func (c *Client) FindCheckpoint(ctx context.Context, instant time.Time) (uint64, error) {
-	found, err := fetchJSON[CheckpointNumber](ctx, c, "/checkpoints", url.Values{"time": {instant.UTC().Format(time.RFC3339Nano)}})
+	found, err := fetchJSON[CheckpointNumber](ctx, c, archivePath+"/checkpoints", url.Values{"time": {instant.UTC().Format(time.RFC3339Nano)}})
 	if err != nil {
 		return 0, err
 	}
@@ -81,14 +100,14 @@ func (c *Client) FindCheckpoint(ctx context.Context, instant time.Time) (uint64,
 
 // ListPayments implements Source.
 func (c *Client) ListPayments(ctx context.Context, address payment.Address, period Range, cursor string) (*Page, error) {
-	return fetchValue(ctx, c, "/accounts/"+address.String()+"/statement", url.Values{
+	return fetchValue(ctx, c, archivePath+"/accounts/"+address.String()+"/statement", url.Values{
 		"from": {strconv.FormatUint(period.FirstCheckpoint, 10)}, "to": {strconv.FormatUint(period.LastCheckpoint, 10)}, "cursor": {cursor},
 	}, Authorization.decryptBytes, DecodeBinaryPage)
 }
 
 // FindPayments returns the first MaxPageSize payments with a reference, without proofs.
 func (c *Client) FindPayments(ctx context.Context, address payment.Address, period Range, reference payment.Reference) (*Page, error) {
-	return fetchJSON[Page](ctx, c, "/accounts/"+address.String()+"/payments", url.Values{
+	return fetchJSON[Page](ctx, c, archivePath+"/accounts/"+address.String()+"/payments", url.Values{
 		"from": {strconv.FormatUint(period.FirstCheckpoint, 10)}, "to": {strconv.FormatUint(period.LastCheckpoint, 10)},
 		"limit": {strconv.Itoa(MaxPageSize)}, "reference": {reference.String()},
 	})
@@ -96,7 +115,7 @@ func (c *Client) FindPayments(ctx context.Context, address payment.Address, peri
 
 // ProveBalance implements Source.
 func (c *Client) ProveBalance(ctx context.Context, address payment.Address, number uint64) (*BalanceProof, error) {
-	return fetchJSON[BalanceProof](ctx, c, fmt.Sprintf("/accounts/%s/balances/%d", address, number), nil)
+	return fetchJSON[BalanceProof](ctx, c, archivePath+fmt.Sprintf("/accounts/%s/balances/%d", address, number), nil)
 }
 
 func fetchJSON[T any](ctx context.Context, c *Client, path string, query url.Values) (*T, error) {
@@ -110,10 +129,10 @@ func fetchJSON[T any](ctx context.Context, c *Client, path string, query url.Val
 type decryptFunc func(Authorization, []byte) ([]byte, error)
 
 func fetchValue[T any](ctx context.Context, c *Client, path string, query url.Values, decrypt decryptFunc, decode func([]byte) (*T, error)) (*T, error) {
-	target := strings.TrimSuffix("/v1/archive"+path+"?"+query.Encode(), "?")
+	target := strings.TrimSuffix(path+"?"+query.Encode(), "?")
 	location := c.baseURL + target
 	for attempt := 1; ; attempt++ {
-		status, body, err := c.fetchBody(ctx, target, strings.HasPrefix(path, "/accounts/"), decrypt)
+		status, body, err := c.fetchBody(ctx, target, strings.HasPrefix(path, archivePath+"/accounts/"), decrypt)
 		switch {
 		case err != nil:
 			return nil, err

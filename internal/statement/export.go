@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/merkle"
 	"voltra.dev/voltra/internal/receipt"
+	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
 )
 
@@ -59,11 +59,11 @@ type exporter struct {
 }
 
 // Export writes the statement of address for period to output as CSV. The output is valid only if the error is nil.
-func Export(ctx context.Context, network *genesis.Genesis, source Source, address payment.Address, period Range, output io.Writer) (*Summary, error) {
+func Export(ctx context.Context, network *trust.Chain, source Source, address payment.Address, period Range, output io.Writer) (*Summary, error) {
 	if period.FirstCheckpoint == 0 || period.FirstCheckpoint-1 > period.LastCheckpoint {
 		return nil, fmt.Errorf("the period from checkpoint %d to %d is reversed or starts before checkpoint 1", period.FirstCheckpoint, period.LastCheckpoint)
 	}
-	e := &exporter{headers: newHeaderVerifier(network), source: source, summary: Summary{Address: address}}
+	e := &exporter{headers: headerVerifier{network}, source: source, summary: Summary{Address: address}}
 	if err := e.proveBalances(ctx, period); err != nil {
 		return nil, err
 	}

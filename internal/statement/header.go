@@ -4,22 +4,13 @@ import (
 	"context"
 	"time"
 
-	"voltra.dev/voltra/internal/genesis"
-	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/ledger"
-	"voltra.dev/voltra/internal/receipt"
+	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
 )
 
 // headerVerifier accepts only the headers that a quorum has certified (R12).
-type headerVerifier struct {
-	network *genesis.Genesis
-	keys    *keyring.Keyring
-}
-
-func newHeaderVerifier(network *genesis.Genesis) headerVerifier {
-	return headerVerifier{network: network, keys: keyring.New([32]byte{}, network.GetPublicKeys())}
-}
+type headerVerifier struct{ network *trust.Chain }
 
 func convertMillis(unixMillis uint64) time.Time { return time.UnixMilli(int64(unixMillis)).UTC() }
 
@@ -32,7 +23,7 @@ func (v headerVerifier) verifyHeader(certified CertifiedHeader, number uint64) (
 		return nil, newVerificationError("the header is of snapshot %d of network %s, expected snapshot %d of network %s",
 			header.Number, header.NetworkID, number, v.network.NetworkID)
 	}
-	if err := receipt.VerifyHeader(v.network.NetworkID, v.network.Parameters.Quorum, v.keys, header, certified.Certificate); err != nil {
+	if err := v.network.VerifyHeader(header, certified.Certificate); err != nil {
 		return nil, newVerificationError("snapshot %d: %w", number, err)
 	}
 	return header, nil

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"time"
 
-	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
 )
 
@@ -79,14 +79,14 @@ func formatInstant(instant time.Time) string { return instant.UTC().Format(time.
 
 // ResolvePeriod returns the checkpoints between two bounds, and verifies each time against a certified header. The default start
 // is checkpoint 1. It waits until the time floor has reached the end, or for a checkpoint of now if the period has not ended.
-func ResolvePeriod(ctx context.Context, network *genesis.Genesis, source PeriodSource, address payment.Address, from, to Bound) (Period, error) {
+func ResolvePeriod(ctx context.Context, network *trust.Chain, source PeriodSource, address payment.Address, from, to Bound) (Period, error) {
 	if to.Number != 0 && from.Number > to.Number || !to.Time.IsZero() && from.Time.After(to.Time) || to.isEndOfDay && from.Time.Equal(to.Time) {
 		return Period{}, fmt.Errorf("%w: the period starts after its end", ErrNotCovered)
 	}
-	if genesisTime := convertMillis(network.TimeMillis); !to.Time.IsZero() && !to.Time.After(genesisTime) {
+	if genesisTime := convertMillis(network.GenesisTimeMillis); !to.Time.IsZero() && !to.Time.After(genesisTime) {
 		return Period{}, fmt.Errorf("%w: the period ends before the genesis, which is of %s", ErrNotCovered, formatInstant(genesisTime))
 	}
-	resolver := &periodResolver{headers: newHeaderVerifier(network), source: source, address: address, lastNumber: to.Number}
+	resolver := &periodResolver{headers: headerVerifier{network}, source: source, address: address, lastNumber: to.Number}
 	period := Period{Range: Range{FirstCheckpoint: max(from.Number, 1), LastCheckpoint: to.Number}}
 	var err error
 	if to.Number == 0 {

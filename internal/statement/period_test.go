@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
 )
 
@@ -32,6 +33,6 @@ func TestSwappedAdjacentDatesAreRefused(t *testing.T) {
 	require.NoError(t, err)
 	network := &genesis.Genesis{}
 	network.TimeMillis = uint64(to.Time.UnixMilli())
-	_, err = ResolvePeriod(t.Context(), network, nil, payment.Address{}, from, to)
+	_, err = ResolvePeriod(t.Context(), trust.NewChain(network), nil, payment.Address{}, from, to)
 	require.ErrorContains(t, err, "starts after its end")
 }

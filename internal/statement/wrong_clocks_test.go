@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/storage/storagetest"
+	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
 )
 
@@ -60,7 +61,7 @@ func TestPastClockFaultLetsNoArchiveShortenAStatement(t *testing.T) {
 	source.appendCheckpoint(now.Add(-30*day+2*time.Second), 0)
 	expected := source.appendCheckpoint(now.Add(-2*day), 0)
 	source.appendCheckpoint(now, 0)
-	if period, err := ResolvePeriod(t.Context(), source.chain.Genesis, source, payment.Address{}, Bound{Time: now.Add(-3 * day)}, Bound{Time: now.Add(-day)}); err == nil {
+	if period, err := ResolvePeriod(t.Context(), trust.NewChain(source.chain.Genesis), source, payment.Address{}, Bound{Time: now.Add(-3 * day)}, Bound{Time: now.Add(-day)}); err == nil {
 		require.Equal(t, Range{FirstCheckpoint: expected, LastCheckpoint: expected}, period.Range, "checkpoints of the verified period")
 	}
 }
@@ -71,7 +72,7 @@ func TestClocksAheadCloseNoPeriodBeforeItsEnd(t *testing.T) {
 	source.appendCheckpoint(now.Add(-time.Hour), 0)
 	source.foundNumber = source.appendCheckpoint(now, 24*time.Hour)
 	source.appendCheckpoint(now.Add(time.Minute), 24*time.Hour) // The export waits for a checkpoint after its start.
-	period, err := ResolvePeriod(t.Context(), source.chain.Genesis, source, payment.Address{}, Bound{}, Bound{Time: now.Add(time.Hour)})
+	period, err := ResolvePeriod(t.Context(), trust.NewChain(source.chain.Genesis), source, payment.Address{}, Bound{}, Bound{Time: now.Add(time.Hour)})
 	require.NoError(t, err)
 	require.True(t, period.IsOpen, "the period is closed an hour before its end")
 }
@@ -81,7 +82,7 @@ func TestTruncatedCoverageClosesNoPeriod(t *testing.T) {
 	source, now := newHeaderSource(t), time.Now()
 	source.appendCheckpoint(now.Add(-11*time.Hour), 0)
 	source.foundNumber = source.appendCheckpoint(now.Add(-10*time.Hour), 9*time.Hour)
-	_, err := ResolvePeriod(t.Context(), source.chain.Genesis, source, payment.Address{}, Bound{}, Bound{Time: now.Add(-2 * time.Hour)})
+	_, err := ResolvePeriod(t.Context(), trust.NewChain(source.chain.Genesis), source, payment.Address{}, Bound{}, Bound{Time: now.Add(-2 * time.Hour)})
 	require.ErrorIs(t, err, ErrNotCovered)
 	require.ErrorContains(t, err, "time floor")
 }
@@ -92,6 +93,6 @@ func TestSlowClocksLetNoArchiveDelayTheStartOfAPeriod(t *testing.T) {
 	source.appendCheckpoint(now.Add(-3*time.Hour), 0)
 	source.appendCheckpoint(now.Add(-2*time.Hour), -24*time.Hour)
 	source.foundNumber = source.appendCheckpoint(now.Add(-time.Hour), 0)
-	_, err := ResolvePeriod(t.Context(), source.chain.Genesis, source, payment.Address{}, Bound{Time: now.Add(-5 * time.Hour)}, Bound{Number: source.foundNumber})
+	_, err := ResolvePeriod(t.Context(), trust.NewChain(source.chain.Genesis), source, payment.Address{}, Bound{Time: now.Add(-5 * time.Hour)}, Bound{Number: source.foundNumber})
 	require.ErrorContains(t, err, "is not the first at or after")
 }
