@@ -2,7 +2,8 @@
 import { decodeAddress } from "./address.js";
 import { type Bytes, computeHash, decodeBase64, encodeHex, encodeText } from "./bytes.js";
 import { type CheckpointReader, POLL_INTERVAL_MILLIS, awaitCertified, isRecent, rankHeader } from "./checkpoint.js";
-import { type Checkpoint, type Header, decodeHeader, requireThat } from "./header.js";
+import { type Checkpoint, type Header, decodeHeader } from "./header.js";
+import { requireThat } from "./reader.js";
 import { waitMillis } from "./http.js";
 import { type NetworkCheck, fetchBody } from "./query.js";
 import { parseUint64 } from "./values.js";

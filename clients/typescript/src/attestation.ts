@@ -82,8 +82,3 @@ export function drawOrder(validatorCount: number): number[] {
   }
   return order;
 }
-
-/** Returns the suffix of a query string that names the client's attestors. */
-export function formatAttestorsParameter({ order, trustGateways }: { order: readonly number[]; trustGateways: boolean }): string {
-  return trustGateways ? "" : `&attestors=${encodeAttestors(order.slice(0, chooseAttestorCounts(order.length)[1]))}`;
-}

@@ -1,4 +1,3 @@
-import { formatAttestorsParameter } from "./attestation.js";
 import { type CheckpointReader, isRecent } from "./checkpoint.js";
 import { fetchJson, sanitizeCode } from "./http.js";
 import { type Payment, computePaymentId, formatPayment } from "./payment.js";
@@ -16,14 +15,15 @@ export type ClaimSource = (gateway: string, minEpoch: number, signal: AbortSigna
 /** Returns the claim of gateway that payment is paid, if it makes one. Only the attestations of that claim get a wait. */
 export async function fetchPaidClaim(context: SubmissionContext, gateway: string, payment: Payment, signal: AbortSignal): Promise<ReportedPayment[]> {
   const paymentId = await computePaymentId(context.network.id, payment);
-  const fetchClaim = async (parameters: string): Promise<ReportedPayment[]> => {
-    const response = await fetchJson(`${gateway}/v1/outcomes?${parameters}`, signal, formatPayment({ ...payment, signature: ZERO_SIGNATURE }));
+  const body = formatPayment({ ...payment, signature: ZERO_SIGNATURE });
+  const fetchClaim = async (waitMillis: number): Promise<ReportedPayment[]> => {
+    const response = await context.attestors.requestOutcomes(gateway, waitMillis > 0, signal, (suffix) => fetchJson(`${gateway}/v1/outcomes?wait_ms=${waitMillis}${suffix}`, signal, body));
     const { status, epoch, attestations = "", code } = response.body;
     if (response.status !== 200 && response.status !== 202) throw new Error(`HTTP ${response.status} ${sanitizeCode(code)}`);
     if (status !== "final" && status !== "duplicate") return [];
-    return [{ paymentId, status, epoch: Number(epoch), gateway, isVerified: false, isRepeat: true, isRepeatVerified: false, payment, attestations: `${attestations}` }];
+    return [{ paymentId, status, epoch: Number(epoch), gateway, isVerified: false, isRepeat: true, isRepeatVerified: false, payment, attestations: { text: `${attestations}`, order: response.order } }];
   };
-  return (await fetchClaim("wait_ms=0")).length === 0 ? [] : fetchClaim(`wait_ms=${SLICE_MILLIS}${formatAttestorsParameter(context)}`);
+  return (await fetchClaim(0)).length === 0 ? [] : fetchClaim(SLICE_MILLIS);
 }
 
 /** Returns the newest certified checkpoint, and the later payments that all gateways list. Without a list of each, it waits for a checkpoint from after the call. */

@@ -1,8 +1,11 @@
 // Reads of certified checkpoints. client/checkpoint.go does the same.
-import { type Checkpoint, type Header, checkCertificate, decodeHeader, requireThat } from "./header.js";
+import { decodeBase64 } from "./bytes.js";
+import { type Header, decodeHeader } from "./header.js";
+import { requireThat } from "./reader.js";
 import { checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import type { Network } from "./network.js";
 import { type RankedValue, fetchBody, queryPreferred } from "./query.js";
+import type { Updater } from "./updates.js";
 
 /** The age by the device's clock up to which a certified checkpoint needs no answer of a further gateway: the default timeout and the clock tolerance. */
 const MAX_CHECKPOINT_AGE_MILLIS = 13_000;
@@ -16,10 +19,11 @@ export class CertifiedRoots {
   highestNumber = 0;
   readonly #roots = new Map<string, { isVerified: boolean; lastFetch?: Promise<unknown> }>();
 
-  constructor(readonly network: Network) {}
+  constructor(readonly network: Network, private readonly updater: Updater) {}
 
-  /** Verifies the certificate of checkpoint, unless the client has done so. A concurrent fetch gets concurrentMillis, because its gateway can stall. */
-  async certifyCheckpoint(gateway: string, checkpoint: Checkpoint, concurrentMillis: number, signal: AbortSignal): Promise<void> {
+  /** Verifies the certificate of header, unless the client has done so. A concurrent fetch gets concurrentMillis, because its gateway can stall. */
+  async certifyCheckpoint(gateway: string, header: Header, concurrentMillis: number, signal: AbortSignal): Promise<void> {
+    const { checkpoint } = header;
     const root = this.#roots.get(checkpoint.snapshotRoot) ?? { isVerified: false };
     if (root.isVerified) return;
     if (this.#roots.size === MAX_CACHED_ROOT_COUNT) this.#roots.clear();
@@ -27,8 +31,9 @@ export class CertifiedRoots {
     const fetchCertificate = async (previousFetch?: Promise<unknown>) => {
       if (previousFetch) await Promise.race([previousFetch, waitMillis(concurrentMillis, signal)]);
       if (root.isVerified) return;
-      const { certificate } = await fetchBody(`${gateway}/v1/checkpoints/${checkpoint.number}/proof`, signal);
-      await checkCertificate(this.network, checkpoint, `${certificate}`);
+      const { certificate } = await this.updater.fetchCertified(gateway, `/v1/checkpoints/${checkpoint.number}/proof`, signal);
+      await this.network.chain.verifyHeader(header, decodeBase64(`${certificate}`));
+      this.network.recordHeader(header);
       [root.isVerified, this.highestNumber] = [true, Math.max(this.highestNumber, checkpoint.number)];
     };
     const fetched = fetchCertificate(root.lastFetch);
@@ -71,7 +76,7 @@ export class CheckpointReader {
   }
 
   certifyHeader(gateway: string, header: Header, signal: AbortSignal): Promise<void> {
-    return this.roots.certifyCheckpoint(gateway, header.checkpoint, Math.min(this.#getRemainingMillis() / 3, MAX_CHECKPOINT_AGE_MILLIS), signal);
+    return this.roots.certifyCheckpoint(gateway, header, Math.min(this.#getRemainingMillis() / 3, MAX_CHECKPOINT_AGE_MILLIS), signal);
   }
 
   /** Returns the verified header of the checkpoint with that number, or of the newest certified one. */

@@ -1,8 +1,8 @@
 import { type Account, queryAccount, queryCertifiedAccount, queryUnverifiedAccount } from "./account.js";
 import { decodeAddress, encodeAddress } from "./address.js";
-import { drawOrder } from "./attestation.js";
+import { Attestors } from "./attestors.js";
 import { type ClaimSource, beginSale, fetchPaidClaim } from "./begin_sale.js";
-import { decodeHex, encodeHex } from "./bytes.js";
+import { type Bytes, decodeHex, encodeHex } from "./bytes.js";
 import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
 import { OutcomeUnknownError } from "./errors.js";
 import type { Checkpoint } from "./header.js";
@@ -16,6 +16,7 @@ import { Ranking } from "./ranking.js";
 import type { Receipt } from "./receipt.js";
 import type { SaleStart } from "./sale_start.js";
 import { DEFAULT_TIMEOUT_MILLIS, type Result, Submission, type SubmissionContext, type SubmitOptions } from "./submission.js";
+import { Updater, fetchUpdates } from "./updates.js";
 import { type CancelAuthority, formatAuthorizedVoid } from "./void.js";
 import { type PartialPaymentList, SaleWait, type WaitHistory, type WatchOptions } from "./wait.js";
 import { Collector } from "./wait_collector.js";
@@ -31,14 +32,10 @@ export interface ClientOptions {
 
 export type WaitOptions = Pick<SubmitOptions, "timeoutMillis" | "signal">;
 
-const ORDER_LIFETIME_MILLIS = 3_600_000;
-
 /** Submits payments through gateways that may stall or lie. Keep one, because it learns which gateways are good. */
 export class Client {
-  readonly #context: Omit<SubmissionContext, "order">;
+  readonly #context: SubmissionContext;
   readonly #waitHistory: WaitHistory = { collector: new Collector(), proofQueues: new Map() };
-  #order: number[] = [];
-  #orderExpiry = -Infinity;
 
   constructor({ network, gateways, trustGateways }: ClientOptions) {
     if (gateways.length === 0 || !gateways.every((gateway) => /^https?:\/\/[^/?#][^?#]*$/.test(gateway))) {
@@ -46,8 +43,11 @@ export class Client {
     }
     network.checkThresholds();
     const ranking = new Ranking([...new Set(gateways.map((gateway) => gateway.replace(/\/+$/, "")))]);
-    const link = new LinkMeter(trustGateways !== true && network.validatorCount > MAX_SMALL_VALIDATOR_COUNT);
-    this.#context = { network, link, networkCheck: new NetworkCheck(network.id, link), ranking, roots: new CertifiedRoots(network), trustGateways: trustGateways === true };
+    const link = new LinkMeter(() => trustGateways !== true && network.validatorCount > MAX_SMALL_VALIDATOR_COUNT);
+    const updater = new Updater(network, link);
+    const attestors = new Attestors(updater, trustGateways === true, (signal) => this.getLatestCheckpoint({ signal }));
+    const roots = new CertifiedRoots(network, updater);
+    this.#context = { network, link, updater, attestors, networkCheck: new NetworkCheck(network.id, link), ranking, roots, trustGateways: trustGateways === true };
   }
 
   /**
@@ -57,7 +57,7 @@ export class Client {
   async submitPayment(signed: SignedPayment, sale: Sale, options: SubmitOptions = {}): Promise<Result> {
     checkSale(signed, sale);
     const paymentId = await computePaymentId(this.#context.network.id, signed);
-    return new Submission(this.#getContext(), signed, paymentId, options).awaitResult();
+    return new Submission(this.#context, signed, paymentId, options).awaitResult();
   }
 
   /**
@@ -69,7 +69,7 @@ export class Client {
     if ("sale" in options) checkSale(signed, options.sale!);
     const paymentId = await computePaymentId(this.#context.network.id, signed);
     const voidBody = await formatAuthorizedVoid(signed, paymentId, authority);
-    return new Submission(this.#getContext(), signed, paymentId, options, voidBody).awaitResult();
+    return new Submission(this.#context, signed, paymentId, options, voidBody).awaitResult();
   }
 
   /**
@@ -83,18 +83,17 @@ export class Client {
 
   /** Begins one sale of a request that is used repeatedly, such as a printed code. Call it before the customer pays, and pass the result as the option start. */
   async beginSale(sale: Sale, options: WaitOptions = {}): Promise<SaleStart> {
-    const reader = new SaleReader(this.#getContext(), sale);
+    const reader = new SaleReader(this.#context, sale);
     return this.#beginSale(options, (gateway, minEpoch, signal) => reader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, minEpoch }, signal));
   }
 
   /** Is beginSale for a payment that the customer has just handed over. It does not send the signature, and the reference can be zero. */
   async beginSaleFor(presented: Payment, options: WaitOptions = {}): Promise<SaleStart> {
-    const context = this.#getContext();
-    return this.#beginSale(options, (gateway, _, signal) => fetchPaidClaim(context, gateway, presented, signal));
+    return this.#beginSale(options, (gateway, _, signal) => fetchPaidClaim(this.#context, gateway, presented, signal));
   }
 
   #beginSale(options: WaitOptions, fetchClaims: ClaimSource): Promise<SaleStart> {
-    return beginSale(() => this.#createReader(options), new ClaimVerifier(this.#getContext(), this.#waitHistory.proofQueues), fetchClaims);
+    return beginSale(() => this.#createReader(options), new ClaimVerifier(this.#context, this.#waitHistory.proofQueues), fetchClaims);
   }
 
   /**
@@ -102,12 +101,12 @@ export class Client {
    * leave some out, so use watchPayments to learn of a second payment. The wait can start minutes after the payment. It throws a NoPaymentError.
    */
   async waitForPayments(sale: Sale, options: WatchOptions = {}): Promise<PartialPaymentList> {
-    return new SaleWait(this.#getContext(), this.#waitHistory, sale, options).awaitPayments();
+    return new SaleWait(this.#context, this.#waitHistory, sale, options).awaitPayments();
   }
 
   /** Is like waitForPayments, but passes each payment to onPayment at once, and goes on until the timeout, the abort or 16 payments. */
   async watchPayments(sale: Sale, onPayment: (received: ReceivedPayment) => void, options: WatchOptions = {}): Promise<PartialPaymentList> {
-    return new SaleWait(this.#getContext(), this.#waitHistory, sale, options, onPayment).awaitPayments();
+    return new SaleWait(this.#context, this.#waitHistory, sale, options, onPayment).awaitPayments();
   }
 
   /** Waits for the verified receipt of a final payment, which exists a few seconds after finality. It throws an OutcomeUnknownError. */
@@ -146,24 +145,23 @@ export class Client {
     return (await this.#createReader(options).getHeader()).checkpoint;
   }
 
+  /**
+   * Returns the proofs that lead from the genesis to at least the configuration of the network, or none if that is the genesis.
+   * Keep them with a receipt: a verifier that has only the genesis passes each to Network.applyUpdate first. It throws an AggregateError.
+   */
+  async fetchUpdates(options: WaitOptions = {}): Promise<Bytes[]> {
+    return this.#createReader(options).queryGateways(async (gateway, signal) => ({ value: await fetchUpdates(this.#context.network.chain, gateway, signal), rank: Infinity }));
+  }
+
   #createReader({ timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }: WaitOptions): CheckpointReader {
     return new CheckpointReader(this.#context.roots, this.#context.ranking.gateways, timeoutMillis, signal);
   }
 
   async #awaitReceipt(paymentId: string, { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }: WaitOptions) {
-    const { network, networkCheck, ranking } = this.#context;
+    const { updater, networkCheck, ranking } = this.#context;
     const id = encodeHex(decodeHex(paymentId, 32, "paymentId"));
-    const verdict = await runWithTimeout(timeoutMillis, signal, (querySignal) => queryReceipt(ranking.gateways, networkCheck, network, id, querySignal));
+    const verdict = await runWithTimeout(timeoutMillis, signal, (querySignal) => queryReceipt(ranking.gateways, networkCheck, updater, id, querySignal));
     if ("failure" in verdict) throw new OutcomeUnknownError(id, verdict.failure);
     return verdict;
-  }
-
-  /** Only time causes a new order: if a retry did, a gateway could fail requests until a draw favors the faulty validators. */
-  #getContext(): SubmissionContext {
-    if (performance.now() >= this.#orderExpiry) {
-      this.#order = drawOrder(this.#context.network.validatorCount);
-      this.#orderExpiry = performance.now() + ORDER_LIFETIME_MILLIS;
-    }
-    return { ...this.#context, order: this.#order };
   }
 }

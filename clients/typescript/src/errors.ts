@@ -64,3 +64,8 @@ export class NoPaymentError extends Error {
 export class InvalidReceiptError extends Error {
   override readonly name = "InvalidReceiptError";
 }
+
+/** The validators have changed since the genesis, and the Network has verified no checkpoint of the last 400 days. */
+export class TrustExpiredError extends RangeError {
+  override readonly name = "TrustExpiredError";
+}

@@ -21,6 +21,8 @@ export interface JsonResponse {
   /** False for the error of a proxy or of a captive portal. */
   isFromGateway: boolean;
   bodyLength: number;
+  /** The number of the gateway's latest configuration, unverified. */
+  configurationNumber: number;
 }
 
 /** When the throttled bytes of each gateway so far are within the rate, for all clients. */
@@ -83,7 +85,13 @@ export async function fetchJson(url: string, signal: AbortSignal, body?: string,
   const isFromGateway = isSuccess ? GATEWAY_FIELDS.some((name) => fields[name] !== undefined) : sanitizeCode(fields.code) !== "";
   if (isSuccess && !isFromGateway) throw new NotAGatewayError("the response is not that of a gateway; the network can have a captive portal");
   const dateMillis = isFromGateway ? Date.parse(headers.get("date") ?? "") : NaN;
-  return { status, body: fields, retryAfterMillis, dateMillis, isFromGateway, bodyLength: text.length };
+  return { status, body: fields, retryAfterMillis, dateMillis, isFromGateway, bodyLength: text.length, configurationNumber: Number(headers.get("voltra-configuration")) };
+}
+
+/** Throws unless the status is 200. */
+export function getBody({ status, body }: JsonResponse): JsonResponse["body"] {
+  if (status !== 200) throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
+  return body;
 }
 
 /** Resolves after millis, or as soon as signal aborts. */

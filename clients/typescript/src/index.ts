@@ -1,7 +1,7 @@
 export type { Account } from "./account.js";
 export { decodeAddress, encodeAddress } from "./address.js";
 export { Client, type ClientOptions, type WaitOptions } from "./client.js";
-export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError, RefusedError, RepeatError, SaleMismatchError } from "./errors.js";
+export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError, RefusedError, RepeatError, SaleMismatchError, TrustExpiredError } from "./errors.js";
 export type { Checkpoint } from "./header.js";
 export { type Genesis, Network } from "./network.js";
 export {

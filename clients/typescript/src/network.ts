@@ -1,138 +1,133 @@
-import { type Attestation, computeRoot } from "./attestation.js";
-import { type Bytes, computeHash, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
-import { verifyByZip215 } from "./zip215.js";
+import type { Attestation } from "./attestation.js";
+import { type Bytes, computeHash, concatenateBytes, decodeHex, encodeHex, encodeText } from "./bytes.js";
+import { Chain, FORMAT_VERSION } from "./chain.js";
+import type { Claim, Threshold } from "./configuration.js";
+import { TrustExpiredError } from "./errors.js";
+import { type Header, ZERO_HASH } from "./header.js";
+import { Reader, encodeVarint, requireThat } from "./reader.js";
+import { type Step, encodeSteps, readSteps } from "./steps.js";
 
 /** The fields of the genesis file that a client needs. */
 export interface Genesis {
   network_id: string;
+  /** The trust periods start at this time, or without it when the Network is created. */
+  time_ms?: number;
   /** Only certificates need it. */
   parameters?: { quorum: number };
-  attestation_thresholds: { prefix_length: number; required_count: number }[];
+  attestation_thresholds: Threshold[];
   validators: { public_key: string }[];
 }
 
-/** An irrevocable outcome that a gateway claims. */
-export interface Claim {
-  paymentId: string;
-  status: "final" | "refused" | "duplicate";
-  epoch: number;
+/** A chain with the time at which its latest configuration was last known not to have ended. */
+interface Anchor {
+  chain: Chain;
+  confirmedMillis: number;
+  /** Exceeds the numbers of the headers that have confirmed the chain, so one with a future time confirms it only once. */
+  nextHeaderNumber: number;
 }
 
-const DOMAIN = encodeText("voltra/attestation/1");
-const STATUS_BYTES = { final: 1, refused: 2, duplicate: 3 };
-const MAX_CACHED_ROOT_COUNT = 8192;
-const MAX_FORGERY_PROBABILITY = 2 ** -64;
+export const ATTESTATION_PERIOD_DAYS = 7;
+const CERTIFICATE_PERIOD_DAYS = 400;
+const DAY_MILLIS = 86_400_000;
+const STATE_DOMAIN = encodeText("voltra/network-state/1");
 
-/** Returns the probability that the faulty fifth has requiredCount of the first prefixLength positions of a random order. */
-function computeForgeryProbability(validatorCount: number, prefixLength: number, requiredCount: number): number {
-  const faultyCount = Math.floor(validatorCount / 5);
-  if (requiredCount > faultyCount) return 0;
-  const probabilities = new Float64Array(requiredCount + 1).fill(1, 0, 1); // by faulty count; the last is "at least"
-  for (let position = 0; position < Math.min(prefixLength, validatorCount); position++) {
-    for (let count = requiredCount - 1; count >= 0; count--) {
-      const transition = (probabilities[count]! * (faultyCount - count)) / (validatorCount - position);
-      probabilities[count]! -= transition;
-      probabilities[count + 1]! += transition;
-    }
-  }
-  return probabilities[requiredCount]!;
-}
-
-/** The trust anchor of a client. Obtain the genesis from a source that you trust, never from a gateway. */
+/**
+ * The trust anchor of a client: the validators of one genesis, and their certified changes, which a Client adds by itself.
+ * Obtain the genesis from a source that you trust, never from a gateway.
+ */
 export class Network {
   readonly id: string;
-  readonly validatorCount: number;
-  readonly #idBytes: Bytes;
-  readonly #thresholds: Genesis["attestation_thresholds"];
-  readonly #quorum: number | undefined;
-  readonly #publicKeys: Bytes[];
-  readonly #importedKeys: Promise<CryptoKey>[] = [];
-  /** Recent and running signature checks. One root covers many outcomes, which arrive together. */
-  readonly #signatureChecks = new Map<string, Promise<boolean>>();
+  readonly #genesisChain: Chain;
+  #anchor: Anchor;
 
   constructor(genesis: Genesis) {
-    const isValidThreshold = ({ prefix_length, required_count }: Genesis["attestation_thresholds"][number]) =>
-      Number.isInteger(required_count) && required_count >= 1 && prefix_length >= required_count;
+    const isValidThreshold = ({ prefix_length, required_count }: Threshold) => Number.isInteger(required_count) && required_count >= 1 && prefix_length >= required_count;
     if (!genesis?.validators?.length || !genesis.attestation_thresholds?.length || !genesis.attestation_thresholds.every(isValidThreshold)) {
       throw new RangeError("genesis must be the parsed genesis file, with validators and attestation_thresholds");
     }
-    this.#idBytes = decodeHex(genesis.network_id, 32, "network_id");
-    this.id = encodeHex(this.#idBytes);
-    this.validatorCount = genesis.validators.length;
-    this.#thresholds = genesis.attestation_thresholds;
-    this.#quorum = genesis.parameters?.quorum;
-    this.#publicKeys = genesis.validators.map((validator) => decodeHex(validator.public_key, 32, "public_key"));
+    const id = decodeHex(genesis.network_id, 32, "network_id");
+    const rules = { validatorCount: genesis.validators.length, quorum: genesis.parameters?.quorum, thresholds: genesis.attestation_thresholds, encoded: new Uint8Array() };
+    const changedKeys: Step["changedKeys"] = genesis.validators.map((validator, index) => [index, decodeHex(validator.public_key, 32, "public_key")]);
+    this.id = encodeHex(id);
+    this.#genesisChain = new Chain(id, [{ rules, firstEpoch: 0, detailsHash: ZERO_HASH, changedKeys }]);
+    this.#anchor = { chain: this.#genesisChain, confirmedMillis: genesis.time_ms || Date.now(), nextHeaderNumber: 0 };
+  }
+
+  /** How many changes of the validators are verified. */
+  get configurationNumber(): number {
+    return this.chain.latest.number;
+  }
+
+  get validatorCount(): number {
+    return this.chain.latest.validatorCount;
+  }
+
+  /** @internal */
+  get chain(): Chain {
+    return this.#anchor.chain;
   }
 
   /** Throws a RangeError if the faulty validators alone could meet an attestation threshold. Client calls it. */
   checkThresholds(): void {
-    const probability = this.#thresholds.reduce((sum, { prefix_length, required_count }) => sum + computeForgeryProbability(this.validatorCount, prefix_length, required_count), 0);
-    if (probability > MAX_FORGERY_PROBABILITY) {
-      throw new RangeError(`faulty validators meet attestation_thresholds with probability 2^${Math.log2(probability).toFixed(1)}, expected at most 2^-64`);
-    }
+    this.chain.latest.checkThresholds();
+  }
+
+  /** Is Configuration.verifyAttestations for the latest configuration. It does not check the trust period. */
+  verifyAttestations(order: readonly number[], claim: Claim, attestations: readonly Attestation[]): Promise<boolean> {
+    return this.chain.latest.verifyAttestations(order, claim, attestations);
+  }
+
+  /** Verifies and adds one result of Client.fetchUpdates. It throws a RangeError or a TrustExpiredError. */
+  async applyUpdate(update: Uint8Array): Promise<void> {
+    const { chain } = this;
+    const result = await chain.applyUpdate(new Uint8Array(update));
+    if (chain !== this.chain) return this.applyUpdate(update); // A concurrent call has changed the trusted keys.
+    if (!result) return;
+    this.recordHeader(result.header);
+    this.#anchor = { ...this.#anchor, chain: result.chain };
   }
 
   /**
-   * Reports whether a prefix of order, the client's own random permutation, holds enough valid
-   * attestations of claim, from distinct validators, that name an epoch no later than claim.epoch.
+   * Returns what is verified since the genesis. Store it, and pass it to restoreState after the next start,
+   * which otherwise trusts the keys of the genesis again. It holds no proof, so protect it like the genesis file.
    */
-  async verifyAttestations(order: readonly number[], claim: Claim, attestations: readonly Attestation[]): Promise<boolean> {
-    const byValidator = new Map<number, Attestation>();
-    for (const attestation of attestations) {
-      if (attestation.epoch <= claim.epoch && !byValidator.has(attestation.validator)) byValidator.set(attestation.validator, attestation);
-    }
-    let candidates: { rank: number; attestation: Attestation; isValid?: boolean }[] = [];
-    order.forEach((validator, rank) => {
-      const attestation = byValidator.get(validator);
-      if (attestation) candidates.push({ rank, attestation });
-    });
-    const id = decodeHex(claim.paymentId, 32, "paymentId");
-    const leaves = new Map<bigint, Promise<Bytes>>();
-    const getLeaf = (epoch: bigint) => {
-      if (!leaves.has(epoch)) leaves.set(epoch, computeHash([0], id, [STATUS_BYTES[claim.status]], encodeUint64(epoch)));
-      return leaves.get(epoch)!;
-    };
-    // Each pass checks the fewest attestations that can suffice, and drops the invalid ones.
-    for (;;) {
-      const counts = this.#thresholds
-        .filter(({ prefix_length, required_count }) => (candidates[required_count - 1]?.rank ?? Infinity) < prefix_length)
-        .map(({ required_count }) => required_count);
-      if (counts.length === 0) return false;
-      const required = candidates.slice(0, Math.min(...counts));
-      await Promise.all(required.map(async (candidate) => {
-        candidate.isValid ??= await this.#verifyAttestation(await getLeaf(candidate.attestation.epoch), candidate.attestation);
-      }));
-      if (required.every(({ isValid }) => isValid)) return true;
-      candidates = candidates.filter(({ isValid }) => isValid !== false);
+  async encodeState(): Promise<Bytes> {
+    const { chain, confirmedMillis, nextHeaderNumber } = this.#anchor;
+    const content = concatenateBytes([FORMAT_VERSION], encodeVarint(confirmedMillis), encodeVarint(nextHeaderNumber), encodeSteps(chain.steps.slice(1)));
+    return concatenateBytes(content, await computeHash(STATE_DOMAIN, chain.networkId, content));
+  }
+
+  /** Continues from a result of encodeState of either SDK, unless a later configuration is known. It throws a RangeError. */
+  async restoreState(state: Uint8Array): Promise<void> {
+    const reader = new Reader(new Uint8Array(state.subarray(0, -32)), "network state");
+    const checksum = await computeHash(STATE_DOMAIN, this.chain.networkId, reader.encoded);
+    requireThat(encodeHex(checksum) === encodeHex(state.subarray(-32)), `the network state is damaged, or is not of network ${this.id}`);
+    reader.checkVersion(FORMAT_VERSION);
+    const [confirmedMillis, nextHeaderNumber, steps] = [reader.readInteger(), reader.readInteger(), readSteps(reader, state.length)];
+    reader.checkEnd();
+    const chain = await this.#genesisChain.appendSteps(steps);
+    if (chain.latest.number >= this.configurationNumber) this.#anchor = { chain, confirmedMillis, nextHeaderNumber };
+  }
+
+  /** @internal */
+  acceptsAttestations(): boolean {
+    return Date.now() - this.#anchor.confirmedMillis <= ATTESTATION_PERIOD_DAYS * DAY_MILLIS;
+  }
+
+  /** @internal The genesis alone does not expire. */
+  checkExpiry(): void {
+    if (this.configurationNumber > 0 && Date.now() - this.#anchor.confirmedMillis > CERTIFICATE_PERIOD_DAYS * DAY_MILLIS) {
+      throw new TrustExpiredError("the trust period of the known validators is over; check the clock of this device, or load a newer network state from a source that you trust");
     }
   }
 
-  /** Reports whether signatures, by validator index, are a quorum and all valid by ZIP-215, as in a certificate. */
-  async verifyQuorum(digest: Bytes, signatures: ReadonlyMap<number, Bytes>): Promise<boolean> {
-    if (!this.#quorum) throw new RangeError("genesis has no parameters.quorum");
-    const votes = [...signatures];
-    if (votes.length < this.#quorum || votes.some(([validator]) => !this.#publicKeys[validator])) return false;
-    const results = await Promise.all(votes.map(([validator, signature]) => this.#verifyDigest(validator, digest, signature)));
-    for (const [index, [validator, signature]] of votes.entries()) {
-      if (!results[index] && !(await verifyByZip215(this.#publicKeys[validator]!, digest, signature))) return false;
+  /** @internal Renews the trust periods by a verified header. */
+  recordHeader({ checkpoint: { number }, timeMillis }: Header): void {
+    this.checkExpiry();
+    const { chain, confirmedMillis, nextHeaderNumber } = this.#anchor;
+    const headerMillis = Math.min(timeMillis, Date.now());
+    if (number + 2 >= chain.latest.firstEpoch && number >= nextHeaderNumber && headerMillis > confirmedMillis) {
+      this.#anchor = { chain, confirmedMillis: headerMillis, nextHeaderNumber: number + 1 };
     }
-    return true;
-  }
-
-  async #verifyAttestation(leaf: Bytes, attestation: Attestation): Promise<boolean> {
-    const { validator, signature } = attestation;
-    const root = await computeRoot(leaf, attestation);
-    if (!this.#publicKeys[validator] || !root) return false;
-    const cacheKey = `${validator}:${String.fromCharCode(...root, ...signature)}`;
-    if (!this.#signatureChecks.has(cacheKey)) {
-      if (this.#signatureChecks.size >= MAX_CACHED_ROOT_COUNT) this.#signatureChecks.clear();
-      this.#signatureChecks.set(cacheKey, computeHash(DOMAIN, this.#idBytes, root).then((digest) => this.#verifyDigest(validator, digest, signature)));
-    }
-    return this.#signatureChecks.get(cacheKey)!;
-  }
-
-  async #verifyDigest(validator: number, digest: Bytes, signature: Bytes): Promise<boolean> {
-    const key = await (this.#importedKeys[validator] ??= crypto.subtle.importKey("raw", this.#publicKeys[validator]!, "Ed25519", false, ["verify"]));
-    return crypto.subtle.verify("Ed25519", key, signature, digest);
   }
 }

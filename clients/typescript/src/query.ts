@@ -1,11 +1,11 @@
 // Reads from gateways: the choice among their answers, the network that they serve, and receipts.
-import { fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
-import type { Network } from "./network.js";
+import { fetchJson, getBody, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { type Receipt, verifyInclusion } from "./receipt.js";
 import type { LinkMeter } from "./slow_link.js";
+import type { Updater } from "./updates.js";
 
 const QUERY_FANOUT = 3;
-const QUERY_HEDGE_DELAY_MILLIS = 300;
+export const QUERY_HEDGE_DELAY_MILLIS = 300;
 const RECENT_FALLBACK_MILLIS = 3 * QUERY_HEDGE_DELAY_MILLIS;
 const RECEIPT_POLL_INTERVAL_MILLIS = 500;
 const RECEIPT_TIMEOUT_MILLIS = 3000;
@@ -45,9 +45,7 @@ export class NetworkCheck {
 }
 
 export async function fetchBody(url: string, signal: AbortSignal): Promise<Record<string, unknown>> {
-  const { status, body } = await fetchJson(url, signal);
-  if (status !== 200) throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
-  return body;
+  return getBody(await fetchJson(url, signal));
 }
 
 /** An answer with the rank Infinity is conclusive. */
@@ -99,20 +97,20 @@ export function queryPreferred<T>(gateways: readonly string[], fallbackMillis: n
 export type ReceiptVerdict = { receipt: Receipt; gateway: string } | { failure: string };
 
 /** Polls the gateways in turn, QUERY_FANOUT at a time, until one returns a valid receipt. The caller aborts signal to end all polls. */
-export async function queryReceipt(gateways: readonly string[], networkCheck: NetworkCheck, network: Network, paymentId: string, signal: AbortSignal): Promise<ReceiptVerdict> {
+export async function queryReceipt(gateways: readonly string[], networkCheck: NetworkCheck, updater: Updater, paymentId: string, signal: AbortSignal): Promise<ReceiptVerdict> {
   const idle = [...gateways];
   let verdict: ReceiptVerdict = { failure: "no gateway answered in time" };
   const fetchReceipt = async (gateway: string, requestSignal: AbortSignal): Promise<Receipt> => {
     const mismatch = await networkCheck.findMismatch(gateway, requestSignal);
     if (mismatch) throw new Error(mismatch);
-    return (await fetchBody(`${gateway}/v1/payments/${paymentId}/receipt`, requestSignal)) as unknown as Receipt;
+    return (await updater.fetchCertified(gateway, `/v1/payments/${paymentId}/receipt`, requestSignal)) as unknown as Receipt;
   };
   const pollGateways = async (): Promise<ReceiptVerdict> => {
     while (!signal.aborted) {
       const gateway = idle.shift()!;
       try {
         const receipt = await runWithTimeout(RECEIPT_TIMEOUT_MILLIS, signal, (requestSignal) => fetchReceipt(gateway, requestSignal));
-        await verifyInclusion(network, paymentId, receipt);
+        await verifyInclusion(updater.network, paymentId, receipt);
         return { receipt, gateway };
       } catch (error) {
         if (!signal.aborted) verdict = { failure: `gateway ${gateway}: ${(error as Error).message}` };

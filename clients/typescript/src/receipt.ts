@@ -1,9 +1,10 @@
 // The lasting proof of a final payment. Certificate e+1 signs the root of header e, and a Merkle path
 // leads from the payment ID to that header's payments root. docs/formats has the bytes.
 import { computeRoot } from "./attestation.js";
-import { computeHash, decodeHex, encodeHex, encodeUint64 } from "./bytes.js";
+import { computeHash, decodeBase64, decodeHex, encodeHex, encodeUint64 } from "./bytes.js";
 import { InvalidReceiptError } from "./errors.js";
-import { checkCertificate, decodeHeader, requireThat } from "./header.js";
+import { decodeHeader } from "./header.js";
+import { requireThat } from "./reader.js";
 import type { Network } from "./network.js";
 import { type Payment, type Sale, checkSale, computePaymentId } from "./payment.js";
 import { parseUint64 } from "./values.js";
@@ -30,7 +31,7 @@ async function checkInclusion(network: Network, paymentId: string, receipt: Rece
   const leaf = await computeHash([0], decodeHex(paymentId, 32, "paymentId"), receipt.sequence === undefined ? [] : encodeUint64(parseUint64(receipt.sequence, "sequence")));
   const root = await computeRoot(leaf, { leafIndex: receipt.leaf_index, leafCount: header.paymentCount, path });
   requireThat(root !== undefined && encodeHex(root) === header.paymentsRoot, "path does not lead from the payment to the payments root");
-  await checkCertificate(network, header.checkpoint, receipt.certificate);
+  await network.chain.verifyHeader(header, decodeBase64(receipt.certificate));
 }
 
 /** Throws an InvalidReceiptError unless receipt proves that the payment is final. */

@@ -14,14 +14,14 @@ export class LinkMeter {
   /** The gateways of the bodies that took longer, since a large one was fast. */
   readonly #slowBodyGateways = new Set<string>();
 
-  constructor(private readonly hasLargeProofs: boolean) {}
+  constructor(private readonly hasLargeProofs: () => boolean) {}
 
   isFast(): boolean {
     return this.#slowBodyGateways.size < 2 && performance.now() - this.#fastResponseMillis < FAST_LINK_LIFETIME_MILLIS;
   }
 
   allowsConcurrentProofs(): boolean {
-    return !this.hasLargeProofs || this.isFast();
+    return !this.hasLargeProofs() || this.isFast();
   }
 
   /** Measures a call of fetchJson. It calls onSlowStart if a response with status 200 begins on a link that is not fast. */

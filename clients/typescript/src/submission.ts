@@ -1,15 +1,17 @@
 import { type Answer, Attempt } from "./attempt.js";
-import { formatAttestorsParameter, parseAttestations } from "./attestation.js";
+import type { Attestors, OutcomeResponse } from "./attestors.js";
 import type { CertifiedRoots } from "./checkpoint.js";
+import type { Claim } from "./configuration.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError, RepeatError } from "./errors.js";
-import { type JsonResponse, NotAGatewayError, checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
-import type { Claim, Network } from "./network.js";
+import { type JsonResponse, NotAGatewayError, checkTimeout, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
+import type { Network } from "./network.js";
 import { type SignedPayment, computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
 import type { NetworkCheck } from "./query.js";
 import type { Ranking } from "./ranking.js";
 import { type Receipt, verifyInclusion } from "./receipt.js";
-import { type SaleStart, checkStart, findClaimedRepeat, findRepeat, selectAttestations } from "./sale_start.js";
+import { type SaleStart, checkStart, findClaimedRepeat, findRepeat } from "./sale_start.js";
 import { type LinkMeter, ProofLease } from "./slow_link.js";
+import type { Updater } from "./updates.js";
 import { formatUnpayableVoid } from "./void.js";
 
 /** A gateway's unproven report about a pending payment. The payment can still become final. */
@@ -54,7 +56,8 @@ export interface SubmissionContext {
   ranking: Ranking;
   roots: CertifiedRoots;
   trustGateways: boolean;
-  order: readonly number[];
+  updater: Updater;
+  attestors: Attestors;
 }
 
 type Outcome = Claim & { reason: string; gateway: string } & Pick<Result, "paidAtMillis" | "firstPaymentId">;
@@ -197,19 +200,19 @@ export class Submission {
    * which measures the round trip. If the link is slow, it then waits for the outcome, and asks for attestations only if no other request delivers them.
    */
   async #postBody(gateway: string, voidBody: string | undefined, maxWaitMillis: number, signal: AbortSignal, restartTimeout: () => void, isLowPriority: boolean): Promise<Answer<Outcome> | JsonResponse> {
-    const { link } = this.context;
-    const postOnce = (parameters: string, onSlowStart?: () => void) =>
-      link.fetchJson(gateway, `/v1/${voidBody ? "voids" : "payments"}?${parameters}${isLowPriority ? "&priority=low" : ""}`, signal, voidBody ?? formatPayment(this.signed), onSlowStart);
-    const classifyResponse = (response: JsonResponse) => (response.status === 200 || response.status === 202 ? this.#verifyClaim(response, gateway, signal) : response);
+    const { link, attestors } = this.context;
+    const postOnce = (parameters: string, asksForProof: boolean, onSlowStart: () => void) => attestors.requestOutcomes(gateway, asksForProof, signal, (suffix) =>
+      link.fetchJson(gateway, `/v1/${voidBody ? "voids" : "payments"}?${parameters}${isLowPriority ? "&priority=low" : ""}${suffix}`, signal, voidBody ?? formatPayment(this.signed), onSlowStart));
+    const classifyResponse = (response: OutcomeResponse) => (response.status === 200 || response.status === 202 ? this.#verifyClaim(response, gateway, signal) : response);
     for (const reportWaitMillis of this.#postCount++ > 0 ? [0, maxWaitMillis] : []) {
       if (link.allowsConcurrentProofs() || this.#hasEnded) break;
-      const report = await postOnce(`wait_ms=${reportWaitMillis}`, restartTimeout);
+      const report = await postOnce(`wait_ms=${reportWaitMillis}`, false, restartTimeout);
       if (report.status === 200) break;
       if (report.status !== 202 || reportWaitMillis === maxWaitMillis) return classifyResponse(report);
     }
     return this.#proofs.runWithLease<Answer<Outcome> | JsonResponse>(signal, async (recordProofStart) => {
       if (this.#hasEnded && !link.allowsConcurrentProofs()) return { kind: "pending", detail: "another gateway has delivered the proof" };
-      return classifyResponse(await postOnce(`wait_ms=${maxWaitMillis}${formatAttestorsParameter(this.context)}`, () => (recordProofStart(), restartTimeout())));
+      return classifyResponse(await postOnce(`wait_ms=${maxWaitMillis}`, true, () => (recordProofStart(), restartTimeout())));
     });
   }
 
@@ -242,9 +245,9 @@ export class Submission {
     return { kind: "verified", value: "invalid_signature" };
   }
 
-  async #verifyClaim(response: JsonResponse, gateway: string, signal: AbortSignal): Promise<Answer<Outcome>> {
-    const { paymentId, context: { network, order, trustGateways } } = this;
-    const { body } = response;
+  async #verifyClaim(response: OutcomeResponse, gateway: string, signal: AbortSignal): Promise<Answer<Outcome>> {
+    const { paymentId, context: { attestors } } = this;
+    const { body, order } = response;
     const { status, epoch = 0, attestations = "" } = body;
     if (status === "pending") {
       this.#recordNotices(body);
@@ -259,7 +262,7 @@ export class Submission {
     if (paidAtMillis !== undefined) value.paidAtMillis = paidAtMillis;
     if (status === "duplicate" && sanitizeCode(body.first_payment_id)) value.firstPaymentId = sanitizeCode(body.first_payment_id);
     if (value.reason === "expired") this.#recordClock(response);
-    if (trustGateways || (await network.verifyAttestations(order, value, selectAttestations(start, epoch, parseAttestations(attestations, order.length))))) {
+    if (await attestors.verifyClaim(value, { text: attestations, order }, start, signal)) {
       return { kind: "verified", value };
     }
     const proven = (attestations && !start) || status === "duplicate" ? undefined : await this.#proveByReceipt(value, body.rival, signal).catch(() => undefined);
@@ -268,10 +271,10 @@ export class Submission {
 
   /** An archive has no attestations of an old outcome. A refusal needs the receipt of a rival. It throws unless claim is proven. */
   async #proveByReceipt(claim: Outcome, rival: unknown, signal: AbortSignal): Promise<Outcome> {
-    const { network } = this.context;
+    const { network, updater } = this.context;
     const isFinal = claim.status === "final";
     const provenId = isFinal ? this.paymentId : await computeRivalId(network.id, this.signed, { ...(rival as object) });
-    const { body } = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => fetchJson(`${claim.gateway}/v1/payments/${provenId}/receipt`, lookupSignal));
+    const body = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => updater.fetchCertified(claim.gateway, `/v1/payments/${provenId}/receipt`, lookupSignal));
     const receipt = body as unknown as Receipt;
     await verifyInclusion(network, provenId, receipt);
     if (!isFinal && receipt.sequence !== undefined && BigInt(receipt.sequence) !== this.signed.sequence) throw new RangeError("the rival has spent another coin");

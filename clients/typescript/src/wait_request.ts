@@ -1,13 +1,13 @@
 // The requests for the payments of one sale, and the verification of their answers. client/wait_request.go does the same.
 import { decodeAddress, encodeAddress } from "./address.js";
-import { formatAttestorsParameter, parseAttestations } from "./attestation.js";
+import type { AttestationProof } from "./attestors.js";
 import { decodeHex, encodeHex } from "./bytes.js";
-import { fetchJson, sanitizeCode, waitMillis } from "./http.js";
+import { sanitizeCode, waitMillis } from "./http.js";
 import { type Payment, type Sale, computePaymentId } from "./payment.js";
 import { RejectionError } from "./polls.js";
 import { parseSequenceFields } from "./ranged.js";
 import { type Receipt, verifyInclusion } from "./receipt.js";
-import { type SaleStart, findClaimedRepeat, selectAttestations } from "./sale_start.js";
+import { type SaleStart, findClaimedRepeat } from "./sale_start.js";
 import type { Result, SubmissionContext } from "./submission.js";
 import { parseTime, parseUint64 } from "./values.js";
 
@@ -17,7 +17,7 @@ export interface ReceivedPayment extends Result {
 }
 
 /** An unverified claim. Its ID is computed from the sale, so a proof of it covers all fields. */
-export type ReportedPayment = ReceivedPayment & { attestations: string };
+export type ReportedPayment = ReceivedPayment & { attestations: AttestationProof };
 
 /** The parameters of one request. */
 export interface SaleQuery {
@@ -40,12 +40,12 @@ export class ClaimVerifier {
   constructor(private readonly context: SubmissionContext, private readonly proofQueues: Map<string, Promise<void>>, private readonly start?: SaleStart) {}
 
   /** Once a gateway has sent invalid attestations, all waits check its claims one at a time, and pause after a failure. */
-  verifyPacedClaim(claim: ReceivedPayment, attestations: string, signal: AbortSignal): Promise<void> {
+  verifyPacedClaim(claim: ReceivedPayment, attestations: AttestationProof, signal: AbortSignal): Promise<void> {
     const queues = this.proofQueues;
     const queue = queues.get(claim.gateway);
     if (!queue) {
       return this.#verifyClaim(claim, attestations, signal).catch((error) => {
-        if (attestations && !queues.has(claim.gateway)) queues.set(claim.gateway, Promise.resolve());
+        if (attestations.text && !queues.has(claim.gateway)) queues.set(claim.gateway, Promise.resolve());
         throw error;
       });
     }
@@ -55,11 +55,12 @@ export class ClaimVerifier {
   }
 
   /** The receipt is the fallback when too few attestors answer. */
-  async #verifyClaim(claim: ReceivedPayment, attestations: string, signal: AbortSignal): Promise<void> {
-    const { network, order, trustGateways } = this.context;
-    if (trustGateways || (await network.verifyAttestations(order, claim, selectAttestations(this.start, claim.epoch, parseAttestations(attestations, order.length))))) return;
-    const { status, body } = await fetchJson(`${claim.gateway}/v1/payments/${claim.paymentId}/receipt`, signal);
-    if (status !== 200) throw new Error("the claim of a final payment failed verification");
+  async #verifyClaim(claim: ReceivedPayment, attestations: AttestationProof, signal: AbortSignal): Promise<void> {
+    const { network, attestors, updater } = this.context;
+    if (await attestors.verifyClaim(claim, attestations, this.start, signal)) return;
+    const body = await updater.fetchCertified(claim.gateway, `/v1/payments/${claim.paymentId}/receipt`, signal).catch((cause) => {
+      throw new Error("the claim of a final payment failed verification", { cause });
+    });
     const receipt = body as unknown as Receipt;
     await verifyInclusion(network, claim.paymentId, receipt);
     claim.epoch = receipt.epoch;
@@ -76,18 +77,17 @@ export class SaleReader {
   }
 
   async fetchPayments(gateway: string, query: SaleQuery, signal: AbortSignal, onSlowStart?: () => void): Promise<ReportedPayment[]> {
-    const { network, networkCheck, trustGateways } = this.context;
+    const { network, networkCheck, trustGateways, attestors, link } = this.context;
     const { asksForProof, maxWaitMillis, knownIds = [], hasOtherAmounts = false, minEpoch = 0, limit = MAX_SALE_PAYMENTS } = query;
     const { payee, reference, amount } = this.sale;
     let path = `/v1/sales/${payee}/${reference}?amount=${amount}&wait_ms=${maxWaitMillis}&other_amounts=${hasOtherAmounts}&min_epoch=${minEpoch}&limit=${limit}`;
-    if (asksForProof) path += formatAttestorsParameter(this.context);
     if (knownIds.length > 0) path += `&known=${knownIds.join(",")}`;
-    const response = this.context.link.fetchJson(gateway, path, signal, undefined, onSlowStart);
+    const response = attestors.requestOutcomes(gateway, asksForProof, signal, (suffix) => link.fetchJson(gateway, path + suffix, signal, undefined, onSlowStart));
     // A gateway of another network would hold the request for the whole slice, which can outlast the caller's timeout.
     const checkedNetwork = networkCheck.findMismatch(gateway, signal, response).catch(() => undefined).then((mismatch) => {
       if (mismatch) throw new Error(mismatch);
     });
-    const { status, body, retryAfterMillis } = await Promise.race([response, checkedNetwork.then(() => response)]);
+    const { status, body, retryAfterMillis, order } = await Promise.race([response, checkedNetwork.then(() => response)]);
     if (body.code === "overloaded" || body.code === "not_ready") throw new RejectionError(`HTTP ${status} ${body.code}`, body.code === "overloaded", retryAfterMillis);
     if (status !== 200 || !Array.isArray(body.payments)) throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
     if (body.payments.length === 0) await checkedNetwork;
@@ -108,7 +108,7 @@ export class SaleReader {
       if (knownIds.includes(paymentId)) throw new Error(`the response repeats the known payment ${paymentId}`);
       const paidAtMillis = findClaimedRepeat(claim.age_ms, this.start?.beganAtMillis ?? this.#startMillis);
       const repeat = paidAtMillis === undefined ? { isRepeat: false } : { isRepeat: true, paidAtMillis };
-      return { paymentId, status: "final", epoch, gateway, isVerified: !trustGateways, ...repeat, isRepeatVerified: false, payment, attestations };
+      return { paymentId, status: "final", epoch, gateway, isVerified: !trustGateways, ...repeat, isRepeatVerified: false, payment, attestations: { text: attestations, order } };
     }));
   }
 }

@@ -44,19 +44,19 @@ export function certifyHeader({ template = Buffer.alloc(181, 1).toString("base64
 
 /** Returns the receipt of a ranged payment that is alone in its checkpoint. */
 export function buildReceipt(id, sequence) {
-  const template = Buffer.alloc(385, 2);
+  const template = Buffer.alloc(385).fill(2, 0, 1);
   computeHash(Buffer.of(0), Buffer.from(id, "hex"), Buffer.of(0, 0, 0, 0, 0, 0, 0, sequence)).copy(template, 65);
   template.writeUInt32BE(1, 169);
   return { payment_id: id, epoch: 7, sequence: `${sequence}`, leaf_index: 0, path: [], ...certifyHeader({ template: template.toString("base64") }) };
 }
 
-/** Returns the base URL of a loopback gateway for each handler, which maps a URL to a body, or to a status and a body. */
+/** Returns the base URL of a loopback gateway for each handler, which maps a URL to a body, or to a status, a body and optional headers. */
 export async function startGateways(context, handlers) {
   const server = createServer(async (request, response) => {
     const url = new URL(request.url, "http://localhost");
     const answer = await handlers[url.pathname.split("/")[1]](url, request);
-    const [status, body] = Array.isArray(answer) ? answer : [200, answer];
-    response.writeHead(status).end(JSON.stringify(body));
+    const [status, body, headers] = Array.isArray(answer) ? answer : [200, answer];
+    response.writeHead(status, headers).end(JSON.stringify(body));
   }).listen(0, "127.0.0.1");
   await once(server, "listening");
   context.after(() => (server.closeAllConnections(), server.close()));

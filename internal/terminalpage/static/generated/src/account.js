@@ -1,7 +1,8 @@
 import { decodeAddress } from "./address.js";
 import { computeHash, decodeBase64, encodeHex, encodeText } from "./bytes.js";
 import { POLL_INTERVAL_MILLIS, awaitCertified, isRecent, rankHeader } from "./checkpoint.js";
-import { decodeHeader, requireThat } from "./header.js";
+import { decodeHeader } from "./header.js";
+import { requireThat } from "./reader.js";
 import { waitMillis } from "./http.js";
 import { fetchBody } from "./query.js";
 import { parseUint64 } from "./values.js";

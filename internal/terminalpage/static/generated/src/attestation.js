@@ -65,6 +65,3 @@ export function drawOrder(validatorCount) {
     }
     return order;
 }
-export function formatAttestorsParameter({ order, trustGateways }) {
-    return trustGateways ? "" : `&attestors=${encodeAttestors(order.slice(0, chooseAttestorCounts(order.length)[1]))}`;
-}

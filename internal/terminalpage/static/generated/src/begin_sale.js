@@ -1,4 +1,3 @@
-import { formatAttestorsParameter } from "./attestation.js";
 import { isRecent } from "./checkpoint.js";
 import { fetchJson, sanitizeCode } from "./http.js";
 import { computePaymentId, formatPayment } from "./payment.js";
@@ -8,16 +7,17 @@ import { MAX_SALE_PAYMENTS, SLICE_MILLIS } from "./wait_request.js";
 const MAX_CLOCK_OFFSET_MILLIS = 3000;
 export async function fetchPaidClaim(context, gateway, payment, signal) {
     const paymentId = await computePaymentId(context.network.id, payment);
-    const fetchClaim = async (parameters) => {
-        const response = await fetchJson(`${gateway}/v1/outcomes?${parameters}`, signal, formatPayment({ ...payment, signature: ZERO_SIGNATURE }));
+    const body = formatPayment({ ...payment, signature: ZERO_SIGNATURE });
+    const fetchClaim = async (waitMillis) => {
+        const response = await context.attestors.requestOutcomes(gateway, waitMillis > 0, signal, (suffix) => fetchJson(`${gateway}/v1/outcomes?wait_ms=${waitMillis}${suffix}`, signal, body));
         const { status, epoch, attestations = "", code } = response.body;
         if (response.status !== 200 && response.status !== 202)
             throw new Error(`HTTP ${response.status} ${sanitizeCode(code)}`);
         if (status !== "final" && status !== "duplicate")
             return [];
-        return [{ paymentId, status, epoch: Number(epoch), gateway, isVerified: false, isRepeat: true, isRepeatVerified: false, payment, attestations: `${attestations}` }];
+        return [{ paymentId, status, epoch: Number(epoch), gateway, isVerified: false, isRepeat: true, isRepeatVerified: false, payment, attestations: { text: `${attestations}`, order: response.order } }];
     };
-    return (await fetchClaim("wait_ms=0")).length === 0 ? [] : fetchClaim(`wait_ms=${SLICE_MILLIS}${formatAttestorsParameter(context)}`);
+    return (await fetchClaim(0)).length === 0 ? [] : fetchClaim(SLICE_MILLIS);
 }
 export async function beginSale(createReader, verifier, fetchClaims) {
     const [reader, minTimeMillis] = [createReader(), Date.now() + MAX_CLOCK_OFFSET_MILLIS];

@@ -1,4 +1,6 @@
-import { checkCertificate, decodeHeader, requireThat } from "./header.js";
+import { decodeBase64 } from "./bytes.js";
+import { decodeHeader } from "./header.js";
+import { requireThat } from "./reader.js";
 import { checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { fetchBody, queryPreferred } from "./query.js";
 const MAX_CHECKPOINT_AGE_MILLIS = 13_000;
@@ -8,12 +10,15 @@ const MAX_QUERY_GATEWAY_COUNT = 16;
 export const POLL_INTERVAL_MILLIS = 250;
 export class CertifiedRoots {
     network;
+    updater;
     highestNumber = 0;
     #roots = new Map();
-    constructor(network) {
+    constructor(network, updater) {
         this.network = network;
+        this.updater = updater;
     }
-    async certifyCheckpoint(gateway, checkpoint, concurrentMillis, signal) {
+    async certifyCheckpoint(gateway, header, concurrentMillis, signal) {
+        const { checkpoint } = header;
         const root = this.#roots.get(checkpoint.snapshotRoot) ?? { isVerified: false };
         if (root.isVerified)
             return;
@@ -25,8 +30,9 @@ export class CertifiedRoots {
                 await Promise.race([previousFetch, waitMillis(concurrentMillis, signal)]);
             if (root.isVerified)
                 return;
-            const { certificate } = await fetchBody(`${gateway}/v1/checkpoints/${checkpoint.number}/proof`, signal);
-            await checkCertificate(this.network, checkpoint, `${certificate}`);
+            const { certificate } = await this.updater.fetchCertified(gateway, `/v1/checkpoints/${checkpoint.number}/proof`, signal);
+            await this.network.chain.verifyHeader(header, decodeBase64(`${certificate}`));
+            this.network.recordHeader(header);
             [root.isVerified, this.highestNumber] = [true, Math.max(this.highestNumber, checkpoint.number)];
         };
         const fetched = fetchCertificate(root.lastFetch);
@@ -69,7 +75,7 @@ export class CheckpointReader {
         return runWithTimeout(this.#getRemainingMillis(), this.signal, (signal) => queryPreferred(this.gateways, fallbackMillis, signal, (gateway) => fetchValue(gateway, signal)));
     }
     certifyHeader(gateway, header, signal) {
-        return this.roots.certifyCheckpoint(gateway, header.checkpoint, Math.min(this.#getRemainingMillis() / 3, MAX_CHECKPOINT_AGE_MILLIS), signal);
+        return this.roots.certifyCheckpoint(gateway, header, Math.min(this.#getRemainingMillis() / 3, MAX_CHECKPOINT_AGE_MILLIS), signal);
     }
     getHeader(number) {
         return this.queryGateways(async (gateway, signal) => {

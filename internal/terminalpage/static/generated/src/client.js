@@ -1,6 +1,6 @@
 import { queryAccount, queryCertifiedAccount, queryUnverifiedAccount } from "./account.js";
 import { decodeAddress, encodeAddress } from "./address.js";
-import { drawOrder } from "./attestation.js";
+import { Attestors } from "./attestors.js";
 import { beginSale, fetchPaidClaim } from "./begin_sale.js";
 import { decodeHex, encodeHex } from "./bytes.js";
 import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
@@ -12,36 +12,37 @@ import { NetworkCheck, queryReceipt } from "./query.js";
 import { MAX_RANGED_LIFETIME_SECONDS, computeLastEpoch } from "./ranged.js";
 import { Ranking } from "./ranking.js";
 import { DEFAULT_TIMEOUT_MILLIS, Submission } from "./submission.js";
+import { Updater, fetchUpdates } from "./updates.js";
 import { formatAuthorizedVoid } from "./void.js";
 import { SaleWait } from "./wait.js";
 import { Collector } from "./wait_collector.js";
 import { ClaimVerifier, SaleReader } from "./wait_request.js";
-const ORDER_LIFETIME_MILLIS = 3_600_000;
 export class Client {
     #context;
     #waitHistory = { collector: new Collector(), proofQueues: new Map() };
-    #order = [];
-    #orderExpiry = -Infinity;
     constructor({ network, gateways, trustGateways }) {
         if (gateways.length === 0 || !gateways.every((gateway) => /^https?:\/\/[^/?#][^?#]*$/.test(gateway))) {
             throw new RangeError("gateways must hold at least one base URL such as https://gateway.example:8443");
         }
         network.checkThresholds();
         const ranking = new Ranking([...new Set(gateways.map((gateway) => gateway.replace(/\/+$/, "")))]);
-        const link = new LinkMeter(trustGateways !== true && network.validatorCount > MAX_SMALL_VALIDATOR_COUNT);
-        this.#context = { network, link, networkCheck: new NetworkCheck(network.id, link), ranking, roots: new CertifiedRoots(network), trustGateways: trustGateways === true };
+        const link = new LinkMeter(() => trustGateways !== true && network.validatorCount > MAX_SMALL_VALIDATOR_COUNT);
+        const updater = new Updater(network, link);
+        const attestors = new Attestors(updater, trustGateways === true, (signal) => this.getLatestCheckpoint({ signal }));
+        const roots = new CertifiedRoots(network, updater);
+        this.#context = { network, link, updater, attestors, networkCheck: new NetworkCheck(network.id, link), ranking, roots, trustGateways: trustGateways === true };
     }
     async submitPayment(signed, sale, options = {}) {
         checkSale(signed, sale);
         const paymentId = await computePaymentId(this.#context.network.id, signed);
-        return new Submission(this.#getContext(), signed, paymentId, options).awaitResult();
+        return new Submission(this.#context, signed, paymentId, options).awaitResult();
     }
     async cancelPayment(signed, authority, options = {}) {
         if ("sale" in options)
             checkSale(signed, options.sale);
         const paymentId = await computePaymentId(this.#context.network.id, signed);
         const voidBody = await formatAuthorizedVoid(signed, paymentId, authority);
-        return new Submission(this.#getContext(), signed, paymentId, options, voidBody).awaitResult();
+        return new Submission(this.#context, signed, paymentId, options, voidBody).awaitResult();
     }
     async computeLastEpoch(lifetimeSeconds, options = {}) {
         if (typeof lifetimeSeconds !== "number" || !(lifetimeSeconds >= 0))
@@ -49,21 +50,20 @@ export class Client {
         return lifetimeSeconds > MAX_RANGED_LIFETIME_SECONDS ? undefined : computeLastEpoch((await this.getLatestCheckpoint(options)).number, lifetimeSeconds);
     }
     async beginSale(sale, options = {}) {
-        const reader = new SaleReader(this.#getContext(), sale);
+        const reader = new SaleReader(this.#context, sale);
         return this.#beginSale(options, (gateway, minEpoch, signal) => reader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, minEpoch }, signal));
     }
     async beginSaleFor(presented, options = {}) {
-        const context = this.#getContext();
-        return this.#beginSale(options, (gateway, _, signal) => fetchPaidClaim(context, gateway, presented, signal));
+        return this.#beginSale(options, (gateway, _, signal) => fetchPaidClaim(this.#context, gateway, presented, signal));
     }
     #beginSale(options, fetchClaims) {
-        return beginSale(() => this.#createReader(options), new ClaimVerifier(this.#getContext(), this.#waitHistory.proofQueues), fetchClaims);
+        return beginSale(() => this.#createReader(options), new ClaimVerifier(this.#context, this.#waitHistory.proofQueues), fetchClaims);
     }
     async waitForPayments(sale, options = {}) {
-        return new SaleWait(this.#getContext(), this.#waitHistory, sale, options).awaitPayments();
+        return new SaleWait(this.#context, this.#waitHistory, sale, options).awaitPayments();
     }
     async watchPayments(sale, onPayment, options = {}) {
-        return new SaleWait(this.#getContext(), this.#waitHistory, sale, options, onPayment).awaitPayments();
+        return new SaleWait(this.#context, this.#waitHistory, sale, options, onPayment).awaitPayments();
     }
     async fetchReceipt(paymentId, options = {}) {
         return (await this.#awaitReceipt(paymentId, options)).receipt;
@@ -88,22 +88,18 @@ export class Client {
     async getLatestCheckpoint(options = {}) {
         return (await this.#createReader(options).getHeader()).checkpoint;
     }
+    async fetchUpdates(options = {}) {
+        return this.#createReader(options).queryGateways(async (gateway, signal) => ({ value: await fetchUpdates(this.#context.network.chain, gateway, signal), rank: Infinity }));
+    }
     #createReader({ timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }) {
         return new CheckpointReader(this.#context.roots, this.#context.ranking.gateways, timeoutMillis, signal);
     }
     async #awaitReceipt(paymentId, { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }) {
-        const { network, networkCheck, ranking } = this.#context;
+        const { updater, networkCheck, ranking } = this.#context;
         const id = encodeHex(decodeHex(paymentId, 32, "paymentId"));
-        const verdict = await runWithTimeout(timeoutMillis, signal, (querySignal) => queryReceipt(ranking.gateways, networkCheck, network, id, querySignal));
+        const verdict = await runWithTimeout(timeoutMillis, signal, (querySignal) => queryReceipt(ranking.gateways, networkCheck, updater, id, querySignal));
         if ("failure" in verdict)
             throw new OutcomeUnknownError(id, verdict.failure);
         return verdict;
-    }
-    #getContext() {
-        if (performance.now() >= this.#orderExpiry) {
-            this.#order = drawOrder(this.#context.network.validatorCount);
-            this.#orderExpiry = performance.now() + ORDER_LIFETIME_MILLIS;
-        }
-        return { ...this.#context, order: this.#order };
     }
 }

@@ -53,3 +53,6 @@ export class NoPaymentError extends Error {
 export class InvalidReceiptError extends Error {
     name = "InvalidReceiptError";
 }
+export class TrustExpiredError extends RangeError {
+    name = "TrustExpiredError";
+}

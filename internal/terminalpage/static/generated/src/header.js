@@ -1,64 +1,53 @@
-import { computeHash, decodeBase64, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
+import { computeHash, decodeBase64, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
+import { Reader, requireThat } from "./reader.js";
+export const ZERO_HASH = new Uint8Array(32);
 const SNAPSHOT_DOMAIN = encodeText("voltra/snapshot/1");
 const VOTE_DOMAIN = encodeText("voltra/checkpoint-vote/1");
 const HEADER_VERSIONS = [1, 2];
 const OFFSETS = { networkId: 1, accountsRoot: 33, paymentsRoot: 65, number: 129, time: 137, previousTime: 145, accountCount: 161, paymentCount: 169 };
-const VERSION_2_TIME_FLOOR_OFFSET = 341;
+const VERSION_2_OFFSETS = { configurationRoot: 205, pendingConfigurationRoot: 237, timeFloor: 341 };
 const CERTIFICATE_VERSION = 1;
 const COMMIT_PHASE = 2;
 const SIGNATURE_SIZE = 64;
 const MAX_BITMAP_SIZE = 2 ** 16 / 8;
-export function requireThat(condition, failure) {
-    if (!condition)
-        throw new RangeError(failure);
-}
-function decodeCertificate(encoded) {
-    let offset = 0;
-    const readBytes = (byteCount) => {
-        requireThat((offset += byteCount) <= encoded.length, "certificate is truncated");
-        return encoded.subarray(offset - byteCount, offset);
-    };
-    const readVarint = () => {
-        for (let value = 0n, shift = 0n;; shift += 7n) {
-            const byte = readBytes(1)[0];
-            value |= BigInt(byte & 127) << shift;
-            requireThat(value < 2n ** 64n && shift < 64n, "certificate has an integer over 64 bits");
-            if (byte < 128)
-                return value;
-        }
-    };
-    requireThat(readBytes(1)[0] === CERTIFICATE_VERSION, `certificate version is not ${CERTIFICATE_VERSION}`);
-    const [epoch, view, previousRoot, proposalHash, bitmap] = [readVarint(), readVarint(), readBytes(32), readBytes(32), readBytes(Number(readVarint()))];
+export function decodeCertificate(encoded) {
+    const reader = new Reader(encoded, "certificate");
+    reader.checkVersion(CERTIFICATE_VERSION);
+    const [epoch, view, previousRoot, proposalHash, bitmap] = [reader.readVarint(), BigInt(reader.readInteger(2 ** 31 - 1)), reader.readBytes(32), reader.readBytes(32), reader.readBytes()];
     requireThat(bitmap.length <= MAX_BITMAP_SIZE, `certificate bitmap exceeds ${MAX_BITMAP_SIZE} bytes`);
     const signatures = new Map();
     for (let signer = 0; signer < 8 * bitmap.length; signer++) {
         if ((bitmap[signer >> 3] >> (signer & 7)) & 1)
-            signatures.set(signer, readBytes(SIGNATURE_SIZE));
+            signatures.set(signer, reader.readBytes(SIGNATURE_SIZE));
     }
-    requireThat(offset === encoded.length && view < 2n ** 31n, "certificate is malformed");
+    reader.checkEnd();
     return { epoch, view, previousRoot, proposalHash, signatures };
 }
 export async function decodeHeader(network, text) {
-    const encoded = decodeBase64(text);
-    const fields = new DataView(encoded.buffer);
+    return parseHeader(network.id, decodeBase64(text));
+}
+export async function parseHeader(networkId, encoded) {
+    const fields = new DataView(encoded.buffer, encoded.byteOffset, encoded.length);
     const getHash = (offset) => encodeHex(encoded.subarray(offset, offset + 32));
+    const getVersion2Hash = (offset) => (encoded[0] === 1 ? encodeHex(ZERO_HASH) : getHash(offset));
     const getNumber = (offset) => Number(fields.getBigUint64(offset));
     requireThat(HEADER_VERSIONS.includes(encoded[0]), `header version is ${encoded[0]}, expected ${HEADER_VERSIONS.join(" or ")}`);
-    requireThat(getHash(OFFSETS.networkId) === network.id, `header is of the network ${getHash(OFFSETS.networkId)}, expected ${network.id}`);
+    requireThat(getHash(OFFSETS.networkId) === networkId, `header is of the network ${getHash(OFFSETS.networkId)}, expected ${networkId}`);
     return {
         checkpoint: { number: getNumber(OFFSETS.number), cutoffMillis: getNumber(OFFSETS.previousTime), snapshotRoot: encodeHex(await computeHash(SNAPSHOT_DOMAIN, encoded)) },
         timeMillis: getNumber(OFFSETS.time),
-        timeFloorMillis: getNumber(encoded[0] === 1 ? OFFSETS.time : VERSION_2_TIME_FLOOR_OFFSET),
+        timeFloorMillis: getNumber(encoded[0] === 1 ? OFFSETS.time : VERSION_2_OFFSETS.timeFloor),
         accountsRoot: getHash(OFFSETS.accountsRoot),
         accountCount: fields.getUint32(OFFSETS.accountCount),
         paymentsRoot: getHash(OFFSETS.paymentsRoot),
         paymentCount: fields.getUint32(OFFSETS.paymentCount),
+        configurationRoot: getVersion2Hash(VERSION_2_OFFSETS.configurationRoot),
+        pendingConfigurationRoot: getVersion2Hash(VERSION_2_OFFSETS.pendingConfigurationRoot),
     };
 }
-export async function checkCertificate(network, checkpoint, certificate) {
-    const { epoch, view, previousRoot, proposalHash, signatures } = decodeCertificate(decodeBase64(certificate));
+export async function checkCertificate(signers, checkpoint, certificate) {
+    const { epoch, view, previousRoot, proposalHash, signatures } = certificate;
     requireThat(Number(epoch) === checkpoint.number + 1 && encodeHex(previousRoot) === checkpoint.snapshotRoot, "certificate is not for the header");
-    const networkId = decodeHex(network.id, 32, "network_id");
-    const digest = await computeHash(VOTE_DOMAIN, networkId, [COMMIT_PHASE], encodeUint64(epoch), encodeUint64(view).subarray(4), previousRoot, proposalHash);
-    requireThat(await network.verifyQuorum(digest, signatures), "certificate lacks a quorum of valid signatures");
+    const digest = await computeHash(VOTE_DOMAIN, signers.networkId, [COMMIT_PHASE], encodeUint64(epoch), encodeUint64(view).subarray(4), previousRoot, proposalHash);
+    requireThat(await signers.verifyQuorum(digest, signatures), "certificate lacks a quorum of valid signatures");
 }

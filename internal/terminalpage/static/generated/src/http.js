@@ -61,7 +61,12 @@ export async function fetchJson(url, signal, body, onHeaders) {
     if (isSuccess && !isFromGateway)
         throw new NotAGatewayError("the response is not that of a gateway; the network can have a captive portal");
     const dateMillis = isFromGateway ? Date.parse(headers.get("date") ?? "") : NaN;
-    return { status, body: fields, retryAfterMillis, dateMillis, isFromGateway, bodyLength: text.length };
+    return { status, body: fields, retryAfterMillis, dateMillis, isFromGateway, bodyLength: text.length, configurationNumber: Number(headers.get("voltra-configuration")) };
+}
+export function getBody({ status, body }) {
+    if (status !== 200)
+        throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
+    return body;
 }
 export function waitMillis(millis, signal) {
     return new Promise((resolve) => {

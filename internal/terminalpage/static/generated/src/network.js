@@ -1,113 +1,84 @@
-import { computeRoot } from "./attestation.js";
-import { computeHash, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
-import { verifyByZip215 } from "./zip215.js";
-const DOMAIN = encodeText("voltra/attestation/1");
-const STATUS_BYTES = { final: 1, refused: 2, duplicate: 3 };
-const MAX_CACHED_ROOT_COUNT = 8192;
-const MAX_FORGERY_PROBABILITY = 2 ** -64;
-function computeForgeryProbability(validatorCount, prefixLength, requiredCount) {
-    const faultyCount = Math.floor(validatorCount / 5);
-    if (requiredCount > faultyCount)
-        return 0;
-    const probabilities = new Float64Array(requiredCount + 1).fill(1, 0, 1);
-    for (let position = 0; position < Math.min(prefixLength, validatorCount); position++) {
-        for (let count = requiredCount - 1; count >= 0; count--) {
-            const transition = (probabilities[count] * (faultyCount - count)) / (validatorCount - position);
-            probabilities[count] -= transition;
-            probabilities[count + 1] += transition;
-        }
-    }
-    return probabilities[requiredCount];
-}
+import { computeHash, concatenateBytes, decodeHex, encodeHex, encodeText } from "./bytes.js";
+import { Chain, FORMAT_VERSION } from "./chain.js";
+import { TrustExpiredError } from "./errors.js";
+import { ZERO_HASH } from "./header.js";
+import { Reader, encodeVarint, requireThat } from "./reader.js";
+import { encodeSteps, readSteps } from "./steps.js";
+export const ATTESTATION_PERIOD_DAYS = 7;
+const CERTIFICATE_PERIOD_DAYS = 400;
+const DAY_MILLIS = 86_400_000;
+const STATE_DOMAIN = encodeText("voltra/network-state/1");
 export class Network {
     id;
-    validatorCount;
-    #idBytes;
-    #thresholds;
-    #quorum;
-    #publicKeys;
-    #importedKeys = [];
-    #signatureChecks = new Map();
+    #genesisChain;
+    #anchor;
     constructor(genesis) {
         const isValidThreshold = ({ prefix_length, required_count }) => Number.isInteger(required_count) && required_count >= 1 && prefix_length >= required_count;
         if (!genesis?.validators?.length || !genesis.attestation_thresholds?.length || !genesis.attestation_thresholds.every(isValidThreshold)) {
             throw new RangeError("genesis must be the parsed genesis file, with validators and attestation_thresholds");
         }
-        this.#idBytes = decodeHex(genesis.network_id, 32, "network_id");
-        this.id = encodeHex(this.#idBytes);
-        this.validatorCount = genesis.validators.length;
-        this.#thresholds = genesis.attestation_thresholds;
-        this.#quorum = genesis.parameters?.quorum;
-        this.#publicKeys = genesis.validators.map((validator) => decodeHex(validator.public_key, 32, "public_key"));
+        const id = decodeHex(genesis.network_id, 32, "network_id");
+        const rules = { validatorCount: genesis.validators.length, quorum: genesis.parameters?.quorum, thresholds: genesis.attestation_thresholds, encoded: new Uint8Array() };
+        const changedKeys = genesis.validators.map((validator, index) => [index, decodeHex(validator.public_key, 32, "public_key")]);
+        this.id = encodeHex(id);
+        this.#genesisChain = new Chain(id, [{ rules, firstEpoch: 0, detailsHash: ZERO_HASH, changedKeys }]);
+        this.#anchor = { chain: this.#genesisChain, confirmedMillis: genesis.time_ms || Date.now(), nextHeaderNumber: 0 };
+    }
+    get configurationNumber() {
+        return this.chain.latest.number;
+    }
+    get validatorCount() {
+        return this.chain.latest.validatorCount;
+    }
+    get chain() {
+        return this.#anchor.chain;
     }
     checkThresholds() {
-        const probability = this.#thresholds.reduce((sum, { prefix_length, required_count }) => sum + computeForgeryProbability(this.validatorCount, prefix_length, required_count), 0);
-        if (probability > MAX_FORGERY_PROBABILITY) {
-            throw new RangeError(`faulty validators meet attestation_thresholds with probability 2^${Math.log2(probability).toFixed(1)}, expected at most 2^-64`);
+        this.chain.latest.checkThresholds();
+    }
+    verifyAttestations(order, claim, attestations) {
+        return this.chain.latest.verifyAttestations(order, claim, attestations);
+    }
+    async applyUpdate(update) {
+        const { chain } = this;
+        const result = await chain.applyUpdate(new Uint8Array(update));
+        if (chain !== this.chain)
+            return this.applyUpdate(update);
+        if (!result)
+            return;
+        this.recordHeader(result.header);
+        this.#anchor = { ...this.#anchor, chain: result.chain };
+    }
+    async encodeState() {
+        const { chain, confirmedMillis, nextHeaderNumber } = this.#anchor;
+        const content = concatenateBytes([FORMAT_VERSION], encodeVarint(confirmedMillis), encodeVarint(nextHeaderNumber), encodeSteps(chain.steps.slice(1)));
+        return concatenateBytes(content, await computeHash(STATE_DOMAIN, chain.networkId, content));
+    }
+    async restoreState(state) {
+        const reader = new Reader(new Uint8Array(state.subarray(0, -32)), "network state");
+        const checksum = await computeHash(STATE_DOMAIN, this.chain.networkId, reader.encoded);
+        requireThat(encodeHex(checksum) === encodeHex(state.subarray(-32)), `the network state is damaged, or is not of network ${this.id}`);
+        reader.checkVersion(FORMAT_VERSION);
+        const [confirmedMillis, nextHeaderNumber, steps] = [reader.readInteger(), reader.readInteger(), readSteps(reader, state.length)];
+        reader.checkEnd();
+        const chain = await this.#genesisChain.appendSteps(steps);
+        if (chain.latest.number >= this.configurationNumber)
+            this.#anchor = { chain, confirmedMillis, nextHeaderNumber };
+    }
+    acceptsAttestations() {
+        return Date.now() - this.#anchor.confirmedMillis <= ATTESTATION_PERIOD_DAYS * DAY_MILLIS;
+    }
+    checkExpiry() {
+        if (this.configurationNumber > 0 && Date.now() - this.#anchor.confirmedMillis > CERTIFICATE_PERIOD_DAYS * DAY_MILLIS) {
+            throw new TrustExpiredError("the trust period of the known validators is over; check the clock of this device, or load a newer network state from a source that you trust");
         }
     }
-    async verifyAttestations(order, claim, attestations) {
-        const byValidator = new Map();
-        for (const attestation of attestations) {
-            if (attestation.epoch <= claim.epoch && !byValidator.has(attestation.validator))
-                byValidator.set(attestation.validator, attestation);
+    recordHeader({ checkpoint: { number }, timeMillis }) {
+        this.checkExpiry();
+        const { chain, confirmedMillis, nextHeaderNumber } = this.#anchor;
+        const headerMillis = Math.min(timeMillis, Date.now());
+        if (number + 2 >= chain.latest.firstEpoch && number >= nextHeaderNumber && headerMillis > confirmedMillis) {
+            this.#anchor = { chain, confirmedMillis: headerMillis, nextHeaderNumber: number + 1 };
         }
-        let candidates = [];
-        order.forEach((validator, rank) => {
-            const attestation = byValidator.get(validator);
-            if (attestation)
-                candidates.push({ rank, attestation });
-        });
-        const id = decodeHex(claim.paymentId, 32, "paymentId");
-        const leaves = new Map();
-        const getLeaf = (epoch) => {
-            if (!leaves.has(epoch))
-                leaves.set(epoch, computeHash([0], id, [STATUS_BYTES[claim.status]], encodeUint64(epoch)));
-            return leaves.get(epoch);
-        };
-        for (;;) {
-            const counts = this.#thresholds
-                .filter(({ prefix_length, required_count }) => (candidates[required_count - 1]?.rank ?? Infinity) < prefix_length)
-                .map(({ required_count }) => required_count);
-            if (counts.length === 0)
-                return false;
-            const required = candidates.slice(0, Math.min(...counts));
-            await Promise.all(required.map(async (candidate) => {
-                candidate.isValid ??= await this.#verifyAttestation(await getLeaf(candidate.attestation.epoch), candidate.attestation);
-            }));
-            if (required.every(({ isValid }) => isValid))
-                return true;
-            candidates = candidates.filter(({ isValid }) => isValid !== false);
-        }
-    }
-    async verifyQuorum(digest, signatures) {
-        if (!this.#quorum)
-            throw new RangeError("genesis has no parameters.quorum");
-        const votes = [...signatures];
-        if (votes.length < this.#quorum || votes.some(([validator]) => !this.#publicKeys[validator]))
-            return false;
-        const results = await Promise.all(votes.map(([validator, signature]) => this.#verifyDigest(validator, digest, signature)));
-        for (const [index, [validator, signature]] of votes.entries()) {
-            if (!results[index] && !(await verifyByZip215(this.#publicKeys[validator], digest, signature)))
-                return false;
-        }
-        return true;
-    }
-    async #verifyAttestation(leaf, attestation) {
-        const { validator, signature } = attestation;
-        const root = await computeRoot(leaf, attestation);
-        if (!this.#publicKeys[validator] || !root)
-            return false;
-        const cacheKey = `${validator}:${String.fromCharCode(...root, ...signature)}`;
-        if (!this.#signatureChecks.has(cacheKey)) {
-            if (this.#signatureChecks.size >= MAX_CACHED_ROOT_COUNT)
-                this.#signatureChecks.clear();
-            this.#signatureChecks.set(cacheKey, computeHash(DOMAIN, this.#idBytes, root).then((digest) => this.#verifyDigest(validator, digest, signature)));
-        }
-        return this.#signatureChecks.get(cacheKey);
-    }
-    async #verifyDigest(validator, digest, signature) {
-        const key = await (this.#importedKeys[validator] ??= crypto.subtle.importKey("raw", this.#publicKeys[validator], "Ed25519", false, ["verify"]));
-        return crypto.subtle.verify("Ed25519", key, signature, digest);
     }
 }

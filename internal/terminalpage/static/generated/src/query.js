@@ -1,7 +1,7 @@
-import { fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
+import { fetchJson, getBody, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { verifyInclusion } from "./receipt.js";
 const QUERY_FANOUT = 3;
-const QUERY_HEDGE_DELAY_MILLIS = 300;
+export const QUERY_HEDGE_DELAY_MILLIS = 300;
 const RECENT_FALLBACK_MILLIS = 3 * QUERY_HEDGE_DELAY_MILLIS;
 const RECEIPT_POLL_INTERVAL_MILLIS = 500;
 const RECEIPT_TIMEOUT_MILLIS = 3000;
@@ -39,10 +39,7 @@ export class NetworkCheck {
     }
 }
 export async function fetchBody(url, signal) {
-    const { status, body } = await fetchJson(url, signal);
-    if (status !== 200)
-        throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
-    return body;
+    return getBody(await fetchJson(url, signal));
 }
 export function queryPreferred(gateways, fallbackMillis, signal, fetchValue) {
     const [untried, failures] = [[...gateways], []];
@@ -81,21 +78,21 @@ export function queryPreferred(gateways, fallbackMillis, signal, fetchValue) {
         void startHedges();
     });
 }
-export async function queryReceipt(gateways, networkCheck, network, paymentId, signal) {
+export async function queryReceipt(gateways, networkCheck, updater, paymentId, signal) {
     const idle = [...gateways];
     let verdict = { failure: "no gateway answered in time" };
     const fetchReceipt = async (gateway, requestSignal) => {
         const mismatch = await networkCheck.findMismatch(gateway, requestSignal);
         if (mismatch)
             throw new Error(mismatch);
-        return (await fetchBody(`${gateway}/v1/payments/${paymentId}/receipt`, requestSignal));
+        return (await updater.fetchCertified(gateway, `/v1/payments/${paymentId}/receipt`, requestSignal));
     };
     const pollGateways = async () => {
         while (!signal.aborted) {
             const gateway = idle.shift();
             try {
                 const receipt = await runWithTimeout(RECEIPT_TIMEOUT_MILLIS, signal, (requestSignal) => fetchReceipt(gateway, requestSignal));
-                await verifyInclusion(network, paymentId, receipt);
+                await verifyInclusion(updater.network, paymentId, receipt);
                 return { receipt, gateway };
             }
             catch (error) {

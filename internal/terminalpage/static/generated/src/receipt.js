@@ -1,7 +1,8 @@
 import { computeRoot } from "./attestation.js";
-import { computeHash, decodeHex, encodeHex, encodeUint64 } from "./bytes.js";
+import { computeHash, decodeBase64, decodeHex, encodeHex, encodeUint64 } from "./bytes.js";
 import { InvalidReceiptError } from "./errors.js";
-import { checkCertificate, decodeHeader, requireThat } from "./header.js";
+import { decodeHeader } from "./header.js";
+import { requireThat } from "./reader.js";
 import { checkSale, computePaymentId } from "./payment.js";
 import { parseUint64 } from "./values.js";
 async function checkInclusion(network, paymentId, receipt) {
@@ -13,7 +14,7 @@ async function checkInclusion(network, paymentId, receipt) {
     const leaf = await computeHash([0], decodeHex(paymentId, 32, "paymentId"), receipt.sequence === undefined ? [] : encodeUint64(parseUint64(receipt.sequence, "sequence")));
     const root = await computeRoot(leaf, { leafIndex: receipt.leaf_index, leafCount: header.paymentCount, path });
     requireThat(root !== undefined && encodeHex(root) === header.paymentsRoot, "path does not lead from the payment to the payments root");
-    await checkCertificate(network, header.checkpoint, receipt.certificate);
+    await network.chain.verifyHeader(header, decodeBase64(receipt.certificate));
 }
 export async function verifyInclusion(network, paymentId, receipt) {
     try {

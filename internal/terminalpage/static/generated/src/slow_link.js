@@ -15,7 +15,7 @@ export class LinkMeter {
         return this.#slowBodyGateways.size < 2 && performance.now() - this.#fastResponseMillis < FAST_LINK_LIFETIME_MILLIS;
     }
     allowsConcurrentProofs() {
-        return !this.hasLargeProofs || this.isFast();
+        return !this.hasLargeProofs() || this.isFast();
     }
     async fetchJson(gateway, path, signal, body, onSlowStart) {
         const sendMillis = performance.now();

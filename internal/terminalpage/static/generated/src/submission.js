@@ -1,10 +1,9 @@
 import { Attempt } from "./attempt.js";
-import { formatAttestorsParameter, parseAttestations } from "./attestation.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError, RepeatError } from "./errors.js";
-import { NotAGatewayError, checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
+import { NotAGatewayError, checkTimeout, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
 import { verifyInclusion } from "./receipt.js";
-import { checkStart, findClaimedRepeat, findRepeat, selectAttestations } from "./sale_start.js";
+import { checkStart, findClaimedRepeat, findRepeat } from "./sale_start.js";
 import { ProofLease } from "./slow_link.js";
 import { formatUnpayableVoid } from "./void.js";
 export const DEFAULT_TIMEOUT_MILLIS = 10_000;
@@ -137,13 +136,13 @@ export class Submission {
         }
     }
     async #postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout, isLowPriority) {
-        const { link } = this.context;
-        const postOnce = (parameters, onSlowStart) => link.fetchJson(gateway, `/v1/${voidBody ? "voids" : "payments"}?${parameters}${isLowPriority ? "&priority=low" : ""}`, signal, voidBody ?? formatPayment(this.signed), onSlowStart);
+        const { link, attestors } = this.context;
+        const postOnce = (parameters, asksForProof, onSlowStart) => attestors.requestOutcomes(gateway, asksForProof, signal, (suffix) => link.fetchJson(gateway, `/v1/${voidBody ? "voids" : "payments"}?${parameters}${isLowPriority ? "&priority=low" : ""}${suffix}`, signal, voidBody ?? formatPayment(this.signed), onSlowStart));
         const classifyResponse = (response) => (response.status === 200 || response.status === 202 ? this.#verifyClaim(response, gateway, signal) : response);
         for (const reportWaitMillis of this.#postCount++ > 0 ? [0, maxWaitMillis] : []) {
             if (link.allowsConcurrentProofs() || this.#hasEnded)
                 break;
-            const report = await postOnce(`wait_ms=${reportWaitMillis}`, restartTimeout);
+            const report = await postOnce(`wait_ms=${reportWaitMillis}`, false, restartTimeout);
             if (report.status === 200)
                 break;
             if (report.status !== 202 || reportWaitMillis === maxWaitMillis)
@@ -152,7 +151,7 @@ export class Submission {
         return this.#proofs.runWithLease(signal, async (recordProofStart) => {
             if (this.#hasEnded && !link.allowsConcurrentProofs())
                 return { kind: "pending", detail: "another gateway has delivered the proof" };
-            return classifyResponse(await postOnce(`wait_ms=${maxWaitMillis}${formatAttestorsParameter(this.context)}`, () => (recordProofStart(), restartTimeout())));
+            return classifyResponse(await postOnce(`wait_ms=${maxWaitMillis}`, true, () => (recordProofStart(), restartTimeout())));
         });
     }
     #recordDecline(response, gateway, code) {
@@ -182,8 +181,8 @@ export class Submission {
         return { kind: "verified", value: "invalid_signature" };
     }
     async #verifyClaim(response, gateway, signal) {
-        const { paymentId, context: { network, order, trustGateways } } = this;
-        const { body } = response;
+        const { paymentId, context: { attestors } } = this;
+        const { body, order } = response;
         const { status, epoch = 0, attestations = "" } = body;
         if (status === "pending") {
             this.#recordNotices(body);
@@ -201,17 +200,17 @@ export class Submission {
             value.firstPaymentId = sanitizeCode(body.first_payment_id);
         if (value.reason === "expired")
             this.#recordClock(response);
-        if (trustGateways || (await network.verifyAttestations(order, value, selectAttestations(start, epoch, parseAttestations(attestations, order.length))))) {
+        if (await attestors.verifyClaim(value, { text: attestations, order }, start, signal)) {
             return { kind: "verified", value };
         }
         const proven = (attestations && !start) || status === "duplicate" ? undefined : await this.#proveByReceipt(value, body.rival, signal).catch(() => undefined);
         return proven ? { kind: "verified", value: proven } : { kind: "failed", detail: `the claim of status ${status} failed verification` };
     }
     async #proveByReceipt(claim, rival, signal) {
-        const { network } = this.context;
+        const { network, updater } = this.context;
         const isFinal = claim.status === "final";
         const provenId = isFinal ? this.paymentId : await computeRivalId(network.id, this.signed, { ...rival });
-        const { body } = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => fetchJson(`${claim.gateway}/v1/payments/${provenId}/receipt`, lookupSignal));
+        const body = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => updater.fetchCertified(claim.gateway, `/v1/payments/${provenId}/receipt`, lookupSignal));
         const receipt = body;
         await verifyInclusion(network, provenId, receipt);
         if (!isFinal && receipt.sequence !== undefined && BigInt(receipt.sequence) !== this.signed.sequence)

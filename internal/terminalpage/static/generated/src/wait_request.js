@@ -1,12 +1,11 @@
 import { decodeAddress, encodeAddress } from "./address.js";
-import { formatAttestorsParameter, parseAttestations } from "./attestation.js";
 import { decodeHex, encodeHex } from "./bytes.js";
-import { fetchJson, sanitizeCode, waitMillis } from "./http.js";
+import { sanitizeCode, waitMillis } from "./http.js";
 import { computePaymentId } from "./payment.js";
 import { RejectionError } from "./polls.js";
 import { parseSequenceFields } from "./ranged.js";
 import { verifyInclusion } from "./receipt.js";
-import { findClaimedRepeat, selectAttestations } from "./sale_start.js";
+import { findClaimedRepeat } from "./sale_start.js";
 import { parseTime, parseUint64 } from "./values.js";
 export const MAX_SALE_PAYMENTS = 16;
 const FORGED_PROOF_DELAY_MILLIS = 100;
@@ -25,7 +24,7 @@ export class ClaimVerifier {
         const queue = queues.get(claim.gateway);
         if (!queue) {
             return this.#verifyClaim(claim, attestations, signal).catch((error) => {
-                if (attestations && !queues.has(claim.gateway))
+                if (attestations.text && !queues.has(claim.gateway))
                     queues.set(claim.gateway, Promise.resolve());
                 throw error;
             });
@@ -35,12 +34,12 @@ export class ClaimVerifier {
         return Promise.race([verification, new Promise((_, reject) => (signal.throwIfAborted(), signal.addEventListener("abort", () => reject(signal.reason))))]);
     }
     async #verifyClaim(claim, attestations, signal) {
-        const { network, order, trustGateways } = this.context;
-        if (trustGateways || (await network.verifyAttestations(order, claim, selectAttestations(this.start, claim.epoch, parseAttestations(attestations, order.length)))))
+        const { network, attestors, updater } = this.context;
+        if (await attestors.verifyClaim(claim, attestations, this.start, signal))
             return;
-        const { status, body } = await fetchJson(`${claim.gateway}/v1/payments/${claim.paymentId}/receipt`, signal);
-        if (status !== 200)
-            throw new Error("the claim of a final payment failed verification");
+        const body = await updater.fetchCertified(claim.gateway, `/v1/payments/${claim.paymentId}/receipt`, signal).catch((cause) => {
+            throw new Error("the claim of a final payment failed verification", { cause });
+        });
         const receipt = body;
         await verifyInclusion(network, claim.paymentId, receipt);
         claim.epoch = receipt.epoch;
@@ -59,20 +58,18 @@ export class SaleReader {
             throw new RangeError("a wait requires a bigint amount and a reference that are not zero");
     }
     async fetchPayments(gateway, query, signal, onSlowStart) {
-        const { network, networkCheck, trustGateways } = this.context;
+        const { network, networkCheck, trustGateways, attestors, link } = this.context;
         const { asksForProof, maxWaitMillis, knownIds = [], hasOtherAmounts = false, minEpoch = 0, limit = MAX_SALE_PAYMENTS } = query;
         const { payee, reference, amount } = this.sale;
         let path = `/v1/sales/${payee}/${reference}?amount=${amount}&wait_ms=${maxWaitMillis}&other_amounts=${hasOtherAmounts}&min_epoch=${minEpoch}&limit=${limit}`;
-        if (asksForProof)
-            path += formatAttestorsParameter(this.context);
         if (knownIds.length > 0)
             path += `&known=${knownIds.join(",")}`;
-        const response = this.context.link.fetchJson(gateway, path, signal, undefined, onSlowStart);
+        const response = attestors.requestOutcomes(gateway, asksForProof, signal, (suffix) => link.fetchJson(gateway, path + suffix, signal, undefined, onSlowStart));
         const checkedNetwork = networkCheck.findMismatch(gateway, signal, response).catch(() => undefined).then((mismatch) => {
             if (mismatch)
                 throw new Error(mismatch);
         });
-        const { status, body, retryAfterMillis } = await Promise.race([response, checkedNetwork.then(() => response)]);
+        const { status, body, retryAfterMillis, order } = await Promise.race([response, checkedNetwork.then(() => response)]);
         if (body.code === "overloaded" || body.code === "not_ready")
             throw new RejectionError(`HTTP ${status} ${body.code}`, body.code === "overloaded", retryAfterMillis);
         if (status !== 200 || !Array.isArray(body.payments))
@@ -98,7 +95,7 @@ export class SaleReader {
                 throw new Error(`the response repeats the known payment ${paymentId}`);
             const paidAtMillis = findClaimedRepeat(claim.age_ms, this.start?.beganAtMillis ?? this.#startMillis);
             const repeat = paidAtMillis === undefined ? { isRepeat: false } : { isRepeat: true, paidAtMillis };
-            return { paymentId, status: "final", epoch, gateway, isVerified: !trustGateways, ...repeat, isRepeatVerified: false, payment, attestations };
+            return { paymentId, status: "final", epoch, gateway, isVerified: !trustGateways, ...repeat, isRepeatVerified: false, payment, attestations: { text: attestations, order } };
         }));
     }
 }

@@ -1,0 +1,67 @@
+// Names a client's attestors in requests, and verifies their answers. client/attestors.go does the same.
+import { chooseAttestorCounts, drawOrder, encodeAttestors, parseAttestations } from "./attestation.js";
+import type { Claim, Configuration } from "./configuration.js";
+import type { JsonResponse } from "./http.js";
+import { ATTESTATION_PERIOD_DAYS } from "./network.js";
+import { type SaleStart, selectAttestations } from "./sale_start.js";
+import type { Updater } from "./updates.js";
+
+/** A random permutation of the validators of one configuration. */
+export interface Order {
+  configuration: Configuration;
+  validators: readonly number[];
+  expiryMillis: number;
+}
+
+/** The base64 of the attestations of a response, and the order of its request. */
+export interface AttestationProof {
+  text: string;
+  order: Order;
+}
+
+export type OutcomeResponse = JsonResponse & { order: Order };
+
+const ORDER_LIFETIME_MILLIS = 3_600_000;
+
+export class Attestors {
+  #order: Order | undefined;
+
+  constructor(private readonly updater: Updater, private readonly trustGateways: boolean, private readonly verifyLatestHeader: (signal: AbortSignal) => Promise<unknown>) {}
+
+  /** Calls sendRequest with a suffix of the query string. If asksForProof, that names the attestors, and a change of the validators repeats the request. */
+  async requestOutcomes(gateway: string, asksForProof: boolean, signal: AbortSignal, sendRequest: (parameter: string) => Promise<JsonResponse>): Promise<OutcomeResponse> {
+    for (;;) {
+      const order = this.#getOrder();
+      const parameter = asksForProof && !this.trustGateways ? `&attestors=${encodeAttestors(order.validators.slice(0, chooseAttestorCounts(order.validators.length)[1]))}` : "";
+      const response = await sendRequest(parameter);
+      await this.updater.followConfiguration(gateway, response, signal);
+      if (!parameter || response.status >= 300 || this.#isCurrent(order)) return { ...response, order };
+    }
+  }
+
+  /** Reports whether proof shows claim. After ATTESTATION_PERIOD_DAYS, it throws unless a gateway proves a recent checkpoint. */
+  async verifyClaim(claim: Claim, { text, order }: AttestationProof, start: SaleStart | undefined, signal: AbortSignal): Promise<boolean> {
+    if (this.trustGateways) return true;
+    const { network } = this.updater;
+    if (!network.acceptsAttestations()) {
+      network.checkExpiry();
+      await this.verifyLatestHeader(signal).catch(() => {}); // The network has the result, also that of a concurrent call.
+      if (!network.acceptsAttestations()) throw new RangeError(`no checkpoint of the last ${ATTESTATION_PERIOD_DAYS} days by the clock of this device confirms the validators`);
+    }
+    const { configuration, validators } = order;
+    return this.#isCurrent(order) && configuration.verifyAttestations(validators, claim, selectAttestations(start, claim.epoch, parseAttestations(text, validators.length)));
+  }
+
+  #isCurrent({ configuration }: Order): boolean {
+    return configuration === this.updater.network.chain.latest;
+  }
+
+  /** Only time and a verified change cause a new order: if a retry did, a gateway could fail requests until a draw favors the faulty validators. */
+  #getOrder(): Order {
+    if (!this.#order || !this.#isCurrent(this.#order) || performance.now() >= this.#order.expiryMillis) {
+      const configuration = this.updater.network.chain.latest;
+      this.#order = { configuration, validators: drawOrder(configuration.validatorCount), expiryMillis: performance.now() + ORDER_LIFETIME_MILLIS };
+    }
+    return this.#order;
+  }
+}

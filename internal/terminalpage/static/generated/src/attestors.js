@@ -1,0 +1,48 @@
+import { chooseAttestorCounts, drawOrder, encodeAttestors, parseAttestations } from "./attestation.js";
+import { ATTESTATION_PERIOD_DAYS } from "./network.js";
+import { selectAttestations } from "./sale_start.js";
+const ORDER_LIFETIME_MILLIS = 3_600_000;
+export class Attestors {
+    updater;
+    trustGateways;
+    verifyLatestHeader;
+    #order;
+    constructor(updater, trustGateways, verifyLatestHeader) {
+        this.updater = updater;
+        this.trustGateways = trustGateways;
+        this.verifyLatestHeader = verifyLatestHeader;
+    }
+    async requestOutcomes(gateway, asksForProof, signal, sendRequest) {
+        for (;;) {
+            const order = this.#getOrder();
+            const parameter = asksForProof && !this.trustGateways ? `&attestors=${encodeAttestors(order.validators.slice(0, chooseAttestorCounts(order.validators.length)[1]))}` : "";
+            const response = await sendRequest(parameter);
+            await this.updater.followConfiguration(gateway, response, signal);
+            if (!parameter || response.status >= 300 || this.#isCurrent(order))
+                return { ...response, order };
+        }
+    }
+    async verifyClaim(claim, { text, order }, start, signal) {
+        if (this.trustGateways)
+            return true;
+        const { network } = this.updater;
+        if (!network.acceptsAttestations()) {
+            network.checkExpiry();
+            await this.verifyLatestHeader(signal).catch(() => { });
+            if (!network.acceptsAttestations())
+                throw new RangeError(`no checkpoint of the last ${ATTESTATION_PERIOD_DAYS} days by the clock of this device confirms the validators`);
+        }
+        const { configuration, validators } = order;
+        return this.#isCurrent(order) && configuration.verifyAttestations(validators, claim, selectAttestations(start, claim.epoch, parseAttestations(text, validators.length)));
+    }
+    #isCurrent({ configuration }) {
+        return configuration === this.updater.network.chain.latest;
+    }
+    #getOrder() {
+        if (!this.#order || !this.#isCurrent(this.#order) || performance.now() >= this.#order.expiryMillis) {
+            const configuration = this.updater.network.chain.latest;
+            this.#order = { configuration, validators: drawOrder(configuration.validatorCount), expiryMillis: performance.now() + ORDER_LIFETIME_MILLIS };
+        }
+        return this.#order;
+    }
+}
