@@ -42,8 +42,6 @@ A devnet that 583932b had written admitted a sixth validator, in one manual run.
 
 ## Open
 
-**KB710.** The SDKs, receipts, statements and the attestors' proofs of old coins verify with one set of keys: the terminals with that of the genesis, and the attestors with the present one. A terminal must accept a header only with a certificate of the configuration that the header names.
-
 **KB711.** Each change drains, and nothing limits how often a seat replaces its keys. A limit for each seat is not enough, since 400 liars can take turns. The handover below removes the pause.
 
 **KB712.** A validator keeps every change in memory, an estimated 0.5 MB each at 2,000 validators, and each replica leaves its upload flows in the scheduler.

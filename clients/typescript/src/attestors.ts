@@ -1,6 +1,7 @@
 // Names a client's attestors in requests, and verifies their answers. client/attestors.go does the same.
 import { chooseAttestorCounts, drawOrder, encodeAttestors, parseAttestations } from "./attestation.js";
 import type { Claim, Configuration } from "./configuration.js";
+import { TrustExpiredError } from "./errors.js";
 import type { JsonResponse } from "./http.js";
 import { ATTESTATION_PERIOD_DAYS } from "./network.js";
 import { type SaleStart, selectAttestations } from "./sale_start.js";
@@ -46,7 +47,7 @@ export class Attestors {
     if (!network.acceptsAttestations()) {
       network.checkExpiry();
       await this.verifyLatestHeader(signal).catch(() => {}); // The network has the result, also that of a concurrent call.
-      if (!network.acceptsAttestations()) throw new RangeError(`no checkpoint of the last ${ATTESTATION_PERIOD_DAYS} days by the clock of this device confirms the validators`);
+      if (!network.acceptsAttestations()) throw new TrustExpiredError(`no checkpoint of the last ${ATTESTATION_PERIOD_DAYS} days by the clock of this device confirms the validators`);
     }
     const { configuration, validators } = order;
     return this.#isCurrent(order) && configuration.verifyAttestations(validators, claim, selectAttestations(start, claim.epoch, parseAttestations(text, validators.length)));

@@ -65,7 +65,7 @@ export class InvalidReceiptError extends Error {
   override readonly name = "InvalidReceiptError";
 }
 
-/** The validators have changed since the genesis, and the Network has verified no checkpoint of the last 400 days. */
+/** No verified checkpoint is within the trust period: 7 days for attestations, and after a change of the validators 400 days for all answers. */
 export class TrustExpiredError extends RangeError {
   override readonly name = "TrustExpiredError";
 }

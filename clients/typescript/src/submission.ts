@@ -2,7 +2,7 @@ import { type Answer, Attempt } from "./attempt.js";
 import type { Attestors, OutcomeResponse } from "./attestors.js";
 import type { CertifiedRoots } from "./checkpoint.js";
 import type { Claim } from "./configuration.js";
-import { DeclinedError, OutcomeUnknownError, RefusedError, RepeatError } from "./errors.js";
+import { DeclinedError, OutcomeUnknownError, RefusedError, RepeatError, TrustExpiredError } from "./errors.js";
 import { type JsonResponse, NotAGatewayError, checkTimeout, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import type { Network } from "./network.js";
 import { type SignedPayment, computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
@@ -191,7 +191,7 @@ export class Submission {
       this.#voidRecipients.add(gateway);
       return await this.#sendRequest(gateway, maxWaitMillis, signal, restartTimeout);
     } catch (error) {
-      return { kind: "failed", detail: error instanceof NotAGatewayError ? error.message : `the request failed with ${(error as Error).name}` };
+      return { kind: "failed", detail: error instanceof NotAGatewayError || error instanceof TrustExpiredError ? error.message : `the request failed with ${(error as Error).name}` };
     }
   }
 

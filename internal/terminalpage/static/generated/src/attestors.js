@@ -1,4 +1,5 @@
 import { chooseAttestorCounts, drawOrder, encodeAttestors, parseAttestations } from "./attestation.js";
+import { TrustExpiredError } from "./errors.js";
 import { ATTESTATION_PERIOD_DAYS } from "./network.js";
 import { selectAttestations } from "./sale_start.js";
 const ORDER_LIFETIME_MILLIS = 3_600_000;
@@ -30,7 +31,7 @@ export class Attestors {
             network.checkExpiry();
             await this.verifyLatestHeader(signal).catch(() => { });
             if (!network.acceptsAttestations())
-                throw new RangeError(`no checkpoint of the last ${ATTESTATION_PERIOD_DAYS} days by the clock of this device confirms the validators`);
+                throw new TrustExpiredError(`no checkpoint of the last ${ATTESTATION_PERIOD_DAYS} days by the clock of this device confirms the validators`);
         }
         const { configuration, validators } = order;
         return this.#isCurrent(order) && configuration.verifyAttestations(validators, claim, selectAttestations(start, claim.epoch, parseAttestations(text, validators.length)));

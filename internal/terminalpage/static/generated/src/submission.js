@@ -1,5 +1,5 @@
 import { Attempt } from "./attempt.js";
-import { DeclinedError, OutcomeUnknownError, RefusedError, RepeatError } from "./errors.js";
+import { DeclinedError, OutcomeUnknownError, RefusedError, RepeatError, TrustExpiredError } from "./errors.js";
 import { NotAGatewayError, checkTimeout, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
 import { verifyInclusion } from "./receipt.js";
@@ -132,7 +132,7 @@ export class Submission {
             return await this.#sendRequest(gateway, maxWaitMillis, signal, restartTimeout);
         }
         catch (error) {
-            return { kind: "failed", detail: error instanceof NotAGatewayError ? error.message : `the request failed with ${error.name}` };
+            return { kind: "failed", detail: error instanceof NotAGatewayError || error instanceof TrustExpiredError ? error.message : `the request failed with ${error.name}` };
         }
     }
     async #postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout, isLowPriority) {
