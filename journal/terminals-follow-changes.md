@@ -39,6 +39,8 @@ But the new configuration bounds the faulty ones among those only by its own f, 
 The first draft started the periods when the genesis was loaded, so that an unchanged network would see no new request. Every command loads the genesis anew, so f+1 of its keys would have stayed sufficient for ever.
 They now start at the time of the genesis. After a week, a new client therefore fetches one header and one certificate before its first outcome, and a running one does so once a week.
 
+That was wrong for the 400 days. A new client expired as soon as it applied an update of that age, so an old receipt with two updates failed, while a forger would simply state a recent time. That period starts no earlier than the load.
+
 The checkpoint time renews them, not the time floor, which lags by the age of the genesis in a new network and would lock its terminals out.
 
 ## A revoked key

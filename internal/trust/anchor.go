@@ -29,13 +29,15 @@ var ErrExpired = errors.New("the trust period of the known validators is over; c
 type Anchor struct {
 	*Chain
 	ConfirmedAt time.Time
+	// loadedMillis is when the user supplied the genesis. CertificatePeriod starts no earlier, because the first updates can be older.
+	loadedMillis uint64
 	// nextHeaderNumber exceeds the numbers of the headers that have confirmed the chain, so one with a future time confirms it only once.
 	nextHeaderNumber uint64
 }
 
 // NewAnchor returns the anchor that is confirmed at the time of the genesis, or at now if that has no time.
 func NewAnchor(chain *Chain, now time.Time) Anchor {
-	return Anchor{Chain: chain, ConfirmedAt: time.UnixMilli(cmp.Or(int64(chain.GenesisTimeMillis), now.UnixMilli()))}
+	return Anchor{Chain: chain, ConfirmedAt: time.UnixMilli(cmp.Or(int64(chain.GenesisTimeMillis), now.UnixMilli())), loadedMillis: uint64(now.UnixMilli())}
 }
 
 // AcceptsAttestations reports whether now is within AttestationPeriod.
@@ -45,7 +47,7 @@ func (a Anchor) AcceptsAttestations(now time.Time) bool {
 
 // CheckExpiry returns ErrExpired after CertificatePeriod. The genesis alone does not expire, because loading it again would renew it.
 func (a Anchor) CheckExpiry(now time.Time) error {
-	if a.latest.Number > 0 && now.Sub(a.ConfirmedAt) > CertificatePeriod {
+	if a.latest.Number > 0 && min(now.Sub(a.ConfirmedAt), now.Sub(time.UnixMilli(int64(a.loadedMillis)))) > CertificatePeriod {
 		return fmt.Errorf("%w (configuration %d, confirmed at %s)", ErrExpired, a.latest.Number, a.ConfirmedAt.UTC().Format(time.RFC3339))
 	}
 	return nil
@@ -79,7 +81,7 @@ func (a Anchor) ApplyUpdate(now time.Time, encoded []byte) (Anchor, error) {
 // Encode returns a without the genesis and without proofs.
 func (a Anchor) Encode() []byte {
 	encoded := wire.AppendUvarint(wire.AppendUvarint([]byte{formatVersion}, uint64(max(0, a.ConfirmedAt.UnixMilli()))), a.nextHeaderNumber)
-	encoded = append(encoded, encodeSteps(a.steps[1:])...)
+	encoded = append(wire.AppendUvarint(encoded, a.loadedMillis), encodeSteps(a.steps[1:])...)
 	checksum := protocol.ComputeDigest(anchorDomain, a.NetworkID, encoded)
 	return append(encoded, checksum[:]...)
 }
@@ -94,7 +96,7 @@ func (c *Chain) DecodeAnchor(encoded []byte) (Anchor, error) {
 	if version := reader.ReadUint8(); version != formatVersion {
 		return Anchor{}, fmt.Errorf("the network state has version %d, expected %d", version, formatVersion)
 	}
-	a := Anchor{ConfirmedAt: time.UnixMilli(int64(min(reader.ReadUvarint(), math.MaxInt64))), nextHeaderNumber: reader.ReadUvarint()}
+	a := Anchor{ConfirmedAt: time.UnixMilli(int64(min(reader.ReadUvarint(), math.MaxInt64))), nextHeaderNumber: reader.ReadUvarint(), loadedMillis: reader.ReadUvarint()}
 	steps := readSteps(&reader, size/len(protocol.Hash{}))
 	if err := reader.Finish(); err != nil {
 		return Anchor{}, fmt.Errorf("decode the network state: %w", err)

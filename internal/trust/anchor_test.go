@@ -66,3 +66,17 @@ func TestStateOfAnotherNetworkOrWithDamageIsRejected(t *testing.T) {
 		}
 	}
 }
+
+func TestNewTerminalFollowsChangesOlderThanTheTrustPeriod(t *testing.T) {
+	network, _ := newChangedAnchor(t)
+	now := startTime.Add(3 * CertificatePeriod)
+	anchor, err := NewAnchor(NewChain(network.Genesis), now).ApplyUpdate(now, buildUpdate(network, 0))
+	require.NoError(t, err)
+	anchor, err = anchor.DecodeAnchor(anchor.Encode())
+	require.NoError(t, err)
+	network.AppendValidChange([]int{0, 1, 2, 6, 5}, startTime)
+	anchor, err = anchor.ApplyUpdate(now, buildUpdate(network, 1))
+	require.NoError(t, err)
+	require.False(t, anchor.AcceptsAttestations(now))
+	require.ErrorIs(t, anchor.CheckExpiry(now.Add(CertificatePeriod+time.Second)), ErrExpired)
+}

@@ -24,6 +24,8 @@ interface Anchor {
   confirmedMillis: number;
   /** Exceeds the numbers of the headers that have confirmed the chain, so one with a future time confirms it only once. */
   nextHeaderNumber: number;
+  /** When the user supplied the genesis. CERTIFICATE_PERIOD_DAYS start no earlier, because the first updates can be older. */
+  loadedMillis: number;
 }
 
 export const ATTESTATION_PERIOD_DAYS = 7;
@@ -50,7 +52,7 @@ export class Network {
     const changedKeys: Step["changedKeys"] = genesis.validators.map((validator, index) => [index, decodeHex(validator.public_key, 32, "public_key")]);
     this.id = encodeHex(id);
     this.#genesisChain = new Chain(id, [{ rules, firstEpoch: 0, detailsHash: ZERO_HASH, changedKeys }]);
-    this.#anchor = { chain: this.#genesisChain, confirmedMillis: genesis.time_ms || Date.now(), nextHeaderNumber: 0 };
+    this.#anchor = { chain: this.#genesisChain, confirmedMillis: genesis.time_ms || Date.now(), nextHeaderNumber: 0, loadedMillis: Date.now() };
   }
 
   /** How many changes of the validators are verified. */
@@ -92,8 +94,8 @@ export class Network {
    * which otherwise trusts the keys of the genesis again. It holds no proof, so protect it like the genesis file.
    */
   async encodeState(): Promise<Bytes> {
-    const { chain, confirmedMillis, nextHeaderNumber } = this.#anchor;
-    const content = concatenateBytes([FORMAT_VERSION], encodeVarint(confirmedMillis), encodeVarint(nextHeaderNumber), encodeSteps(chain.steps.slice(1)));
+    const { chain, confirmedMillis, nextHeaderNumber, loadedMillis } = this.#anchor;
+    const content = concatenateBytes([FORMAT_VERSION], [confirmedMillis, nextHeaderNumber, loadedMillis].flatMap(encodeVarint), encodeSteps(chain.steps.slice(1)));
     return concatenateBytes(content, await computeHash(STATE_DOMAIN, chain.networkId, content));
   }
 
@@ -103,10 +105,10 @@ export class Network {
     const checksum = await computeHash(STATE_DOMAIN, this.chain.networkId, reader.encoded);
     requireThat(encodeHex(checksum) === encodeHex(state.subarray(-32)), `the network state is damaged, or is not of network ${this.id}`);
     reader.checkVersion(FORMAT_VERSION);
-    const [confirmedMillis, nextHeaderNumber, steps] = [reader.readInteger(), reader.readInteger(), readSteps(reader, state.length)];
+    const [confirmedMillis, nextHeaderNumber, loadedMillis, steps] = [reader.readInteger(), reader.readInteger(), reader.readInteger(), readSteps(reader, state.length)];
     reader.checkEnd();
     const chain = await this.#genesisChain.appendSteps(steps);
-    if (chain.latest.number >= this.configurationNumber) this.#anchor = { chain, confirmedMillis, nextHeaderNumber };
+    if (chain.latest.number >= this.configurationNumber) this.#anchor = { chain, confirmedMillis, nextHeaderNumber, loadedMillis };
   }
 
   /** @internal */
@@ -116,7 +118,7 @@ export class Network {
 
   /** @internal The genesis alone does not expire. */
   checkExpiry(): void {
-    if (this.configurationNumber > 0 && Date.now() - this.#anchor.confirmedMillis > CERTIFICATE_PERIOD_DAYS * DAY_MILLIS) {
+    if (this.configurationNumber > 0 && Date.now() - Math.max(this.#anchor.confirmedMillis, this.#anchor.loadedMillis) > CERTIFICATE_PERIOD_DAYS * DAY_MILLIS) {
       throw new TrustExpiredError("the trust period of the known validators is over; check the clock of this device, or load a newer network state from a source that you trust");
     }
   }
@@ -127,7 +129,7 @@ export class Network {
     const { chain, confirmedMillis, nextHeaderNumber } = this.#anchor;
     const headerMillis = Math.min(timeMillis, Date.now());
     if (number + 2 >= chain.latest.firstEpoch && number >= nextHeaderNumber && headerMillis > confirmedMillis) {
-      this.#anchor = { chain, confirmedMillis: headerMillis, nextHeaderNumber: number + 1 };
+      this.#anchor = { ...this.#anchor, confirmedMillis: headerMillis, nextHeaderNumber: number + 1 };
     }
   }
 }

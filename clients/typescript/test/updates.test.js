@@ -48,15 +48,18 @@ test("attestations need a checkpoint of the last 7 days, and a changed network e
   let nowMillis = time_ms + 7 * DAY_MILLIS;
   context.mock.method(Date, "now", () => nowMillis);
   const network = new voltra.Network({ ...genesis, time_ms: 1 });
+  const outdated = new voltra.Network(genesis);
   const client = new voltra.Client({ network, gateways: await startGateways(context, [honestGateway]) });
   await client.submitPayment(signed, sale);
   nowMillis++;
   await assert.rejects(client.submitPayment(signed, sale, { timeoutMillis: 1000 }), /confirms the validators/);
-  nowMillis += 393 * DAY_MILLIS;
+  nowMillis += 400 * DAY_MILLIS;
   await assert.rejects(client.submitPayment(signed, sale, { timeoutMillis: 1000 }), /trust period/);
-  const outdated = new voltra.Network(genesis);
   await outdated.applyUpdate(decodeBase64(updates[0].update));
   await assert.rejects(outdated.applyUpdate(decodeBase64(updates[1].update)), voltra.TrustExpiredError);
+  const loadedLate = new voltra.Network(genesis);
+  for (const { update } of updates) await loadedLate.applyUpdate(decodeBase64(update));
+  await voltra.verifyReceipt(loadedLate, signed, receipts.at(-1), sale);
 });
 
 test("400 liars and one revoked key meet no threshold of 2,000 validators", async () => {

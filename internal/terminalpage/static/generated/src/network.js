@@ -22,7 +22,7 @@ export class Network {
         const changedKeys = genesis.validators.map((validator, index) => [index, decodeHex(validator.public_key, 32, "public_key")]);
         this.id = encodeHex(id);
         this.#genesisChain = new Chain(id, [{ rules, firstEpoch: 0, detailsHash: ZERO_HASH, changedKeys }]);
-        this.#anchor = { chain: this.#genesisChain, confirmedMillis: genesis.time_ms || Date.now(), nextHeaderNumber: 0 };
+        this.#anchor = { chain: this.#genesisChain, confirmedMillis: genesis.time_ms || Date.now(), nextHeaderNumber: 0, loadedMillis: Date.now() };
     }
     get configurationNumber() {
         return this.chain.latest.number;
@@ -50,8 +50,8 @@ export class Network {
         this.#anchor = { ...this.#anchor, chain: result.chain };
     }
     async encodeState() {
-        const { chain, confirmedMillis, nextHeaderNumber } = this.#anchor;
-        const content = concatenateBytes([FORMAT_VERSION], encodeVarint(confirmedMillis), encodeVarint(nextHeaderNumber), encodeSteps(chain.steps.slice(1)));
+        const { chain, confirmedMillis, nextHeaderNumber, loadedMillis } = this.#anchor;
+        const content = concatenateBytes([FORMAT_VERSION], [confirmedMillis, nextHeaderNumber, loadedMillis].flatMap(encodeVarint), encodeSteps(chain.steps.slice(1)));
         return concatenateBytes(content, await computeHash(STATE_DOMAIN, chain.networkId, content));
     }
     async restoreState(state) {
@@ -59,17 +59,17 @@ export class Network {
         const checksum = await computeHash(STATE_DOMAIN, this.chain.networkId, reader.encoded);
         requireThat(encodeHex(checksum) === encodeHex(state.subarray(-32)), `the network state is damaged, or is not of network ${this.id}`);
         reader.checkVersion(FORMAT_VERSION);
-        const [confirmedMillis, nextHeaderNumber, steps] = [reader.readInteger(), reader.readInteger(), readSteps(reader, state.length)];
+        const [confirmedMillis, nextHeaderNumber, loadedMillis, steps] = [reader.readInteger(), reader.readInteger(), reader.readInteger(), readSteps(reader, state.length)];
         reader.checkEnd();
         const chain = await this.#genesisChain.appendSteps(steps);
         if (chain.latest.number >= this.configurationNumber)
-            this.#anchor = { chain, confirmedMillis, nextHeaderNumber };
+            this.#anchor = { chain, confirmedMillis, nextHeaderNumber, loadedMillis };
     }
     acceptsAttestations() {
         return Date.now() - this.#anchor.confirmedMillis <= ATTESTATION_PERIOD_DAYS * DAY_MILLIS;
     }
     checkExpiry() {
-        if (this.configurationNumber > 0 && Date.now() - this.#anchor.confirmedMillis > CERTIFICATE_PERIOD_DAYS * DAY_MILLIS) {
+        if (this.configurationNumber > 0 && Date.now() - Math.max(this.#anchor.confirmedMillis, this.#anchor.loadedMillis) > CERTIFICATE_PERIOD_DAYS * DAY_MILLIS) {
             throw new TrustExpiredError("the trust period of the known validators is over; check the clock of this device, or load a newer network state from a source that you trust");
         }
     }
@@ -78,7 +78,7 @@ export class Network {
         const { chain, confirmedMillis, nextHeaderNumber } = this.#anchor;
         const headerMillis = Math.min(timeMillis, Date.now());
         if (number + 2 >= chain.latest.firstEpoch && number >= nextHeaderNumber && headerMillis > confirmedMillis) {
-            this.#anchor = { chain, confirmedMillis: headerMillis, nextHeaderNumber: number + 1 };
+            this.#anchor = { ...this.#anchor, confirmedMillis: headerMillis, nextHeaderNumber: number + 1 };
         }
     }
 }
