@@ -27,6 +27,8 @@ type SampleConfig struct {
 	GetMembers func(validator protocol.ValidatorIndex, epoch uint64) []protocol.ValidatorIndex
 	// Authorize returns the batcher of topic, and whether a batch of that size can follow. It must not change any state.
 	Authorize func(topic Topic, payloadSize int) (origin protocol.ValidatorIndex, verdict Verdict)
+	// IsPaused reports whether the shards of a lane's batcher stay queued for now.
+	IsPaused func(laneIndex int, batcher protocol.ValidatorIndex) bool
 	// Deliver reports whether payload is the batch of topic with its batcher's signature. It may retain payload.
 	Deliver func(now time.Time, origin protocol.ValidatorIndex, topic Topic, payload []byte) (isGenuine bool)
 }
@@ -208,7 +210,7 @@ func (r *SampleRoute) GetLargestShardSize(limit int) (size int) {
 func (r *SampleRoute) SendShards() {
 	r.relayedBytes.Renew(r.config.GetTime())
 	r.queue = slices.DeleteFunc(r.queue, func(s sampleShard) bool {
-		if r.relayedBytes.GetAvailable(s.origin) == 0 {
+		if r.relayedBytes.GetAvailable(s.origin) == 0 || r.config.IsPaused(s.topic.GetLane(), s.origin) {
 			return false
 		}
 		r.relayedBytes.Charge(s.origin, int(s.layout.payloadSize))

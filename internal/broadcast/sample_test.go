@@ -43,6 +43,7 @@ type sampleNetwork struct {
 	verdict    Verdict
 	genuine    []byte
 	roundCount int
+	isPaused   bool
 	// transmit returns the bytes that arrive from a relay, or nil for a loss.
 	transmit func(from protocol.ValidatorIndex, message []byte) []byte
 }
@@ -55,6 +56,7 @@ func newSampleNetwork(validatorCount, sampleSize int, genuine []byte) *sampleNet
 		v.SampleRoute = NewSampleRoute(SampleConfig{
 			NetworkID: payment.NetworkID{1}, Self: self, ValidatorCount: validatorCount, SampleSize: sampleSize, LaneCount: sampleLaneCount,
 			RelayLimits: peerbudget.Limits{Reserved: testRoundBytes, Period: testRoundInterval}, Actions: &v.actions,
+			IsPaused:        func(int, protocol.ValidatorIndex) bool { return n.isPaused },
 			GetTime:         func() time.Time { return testTime.Add(time.Duration(n.roundCount) * testRoundInterval) },
 			ListSubscribers: func(uint64) []protocol.ValidatorIndex { return v.subscribers },
 			GetMembers: func(validator protocol.ValidatorIndex, _ uint64) []protocol.ValidatorIndex {
@@ -245,4 +247,15 @@ func TestDamagedSampleShardsDeliverNothingElse(t *testing.T) {
 	n.runRound()
 	_, forgedCount := n.countDeliveries()
 	require.Zero(t, forgedCount)
+}
+
+func TestShardsOfAPausedLaneAreRelayedAfterThePause(t *testing.T) {
+	n := newSampleNetwork(200, 119, generatePayload(1, 97))
+	n.sendFirstHop(testBatcher, Topic{Kind: TopicBatch, Epoch: 7}, n.genuine)
+	n.isPaused = true
+	require.Zero(t, n.runRound())
+	n.isPaused = false
+	n.runRound()
+	genuineCount, _ := n.countDeliveries()
+	require.Equal(t, 199, genuineCount)
 }

@@ -60,7 +60,7 @@ func (e *Engine) sealBatch(now time.Time) {
 		return
 	}
 	limit := e.lanes.ownBudget.CountPayments(now)
-	if limit <= 0 {
+	if limit <= 0 || e.isLanePaused(laneIndex, e.config.Self) {
 		return
 	}
 	target := batcher.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules}

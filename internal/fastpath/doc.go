@@ -20,13 +20,16 @@
 //     batch which some validators leave behind lacks their answers next, and soon loses a whole round. A congested
 //     network also carries fewer statuses this way.
 //   - The wait has a timeout of two ticks, so that faulty batchers cannot delay the rounds without limit. Above 128
-//     validators, the timeout is at least twice the round trip of the sample, within 160 to 320 ms (package peerhealth).
+//     validators, the timeout is at least 320 ms, because a round without its answers only adds to a congestion.
 //     A smaller network never waits if a status takes over a tick.
 //   - Between two rounds, a validator decides the batches whose last answers have arrived, and releases their outcomes
 //     after a second sync, because only statuses need a tick. Contested entries wait for the next round.
 //   - Above 32 validators, rounds and batches that are not full slow down, to at most 400 ms, while the statuses of a
 //     third of the sample wait in queues. Their traffic would otherwise sustain the congestion. This also holds for
 //     stalled rounds. A delay that is steady for 1.5 s without loss is a longer route, and slows nothing.
+//
+// A round first adopts the unverified batches that enough of the sample holds (adoption.go), so a slow processor
+// delays a validator's votes by a few rounds at most.
 //
 // # Sealing
 //
@@ -75,5 +78,6 @@
 //   - A batch with a bad signature or an expired payment is dropped, and the next checkpoint that holds it as evidence
 //     bans the batcher. Until it restarts, a validator verifies that batcher's batches singly, and pulls nothing from
 //     it.
+//   - While a batcher's exceptions flood the statuses, it seals no batch, and above 128 validators its relays hold its shards.
 //   - If a batcher packs two rivals in its own chain, the lane ends for the epoch after that batch.
 package fastpath

@@ -36,7 +36,7 @@ type liveLane struct {
 	chain lane.Chain
 	// budget is shared by both live epochs if they have the same batcher. A flooder cannot spend that of its successor.
 	budget    *lane.Budget
-	verifying []pendingCheck // oldest first
+	verifying []*batchCheck // oldest first
 	// received holds, by height, the first batch that has arrived beyond the chain.
 	received map[int]*lane.Sealed
 	// isEnded means that the batcher has signed two rivals in this chain, or is banned.

@@ -95,13 +95,7 @@ func (e *Engine) computeCheckKey(sealed *lane.Sealed) protocol.Hash {
 	return protocol.ComputeDigest("voltra/verification/1", e.config.Members.NetworkID, sealed.Hash[:], sealed.Signature[:])
 }
 
-// pendingCheck is a batch whose verification has not completed.
-type pendingCheck struct {
-	key      protocol.Hash
-	queuedAt time.Time
-}
-
-// MeasureVerificationDelay returns the age of the oldest pendingCheck, or 0.
+// MeasureVerificationDelay returns the age of the oldest batchCheck without a verdict, or 0.
 func (e *Engine) MeasureVerificationDelay(now time.Time) (delay time.Duration) {
 	for _, epoch := range e.epochs {
 		for index := range epoch.lanes {
@@ -124,15 +118,13 @@ func (e *Engine) verifyBatch(source protocol.ValidatorIndex, sealed *lane.Sealed
 		return
 	}
 	key := e.computeCheckKey(sealed)
-	held, hasKey := live.chain.Find(sealed.Height), func(check pendingCheck) bool { return check.key == key }
+	held, hasKey := live.chain.Find(sealed.Height), func(check *batchCheck) bool { return check.key == key }
 	if !live.acceptsHeight(sealed.Height) || slices.ContainsFunc(live.verifying, hasKey) ||
 		(held != nil && (held.Hash == sealed.Hash || live.chain.GetForkProof() != nil)) {
 		return
 	}
-	live.verifying = append(live.verifying, pendingCheck{key: key, queuedAt: e.env.GetTime()})
-	queue, config := &e.lanes.queue, &e.config
-	queue.addCheck(batchCheck{
-		key: key, rules: epoch.rules, sealed: sealed, isSuspect: e.env.IsFaulty(source),
+	check := &batchCheck{
+		key: key, rules: epoch.rules, sealed: sealed, isSuspect: e.env.IsFaulty(source), queuedAt: e.env.GetTime(),
 		signed: protocol.SignedDigest{Signer: epoch.batchers[sealed.Lane], Digest: sealed.Hash, Signature: sealed.Signature},
 		handleVerdict: func(verdict batchVerdict) {
 			live.verifying = slices.DeleteFunc(live.verifying, hasKey)
@@ -147,8 +139,10 @@ func (e *Engine) verifyBatch(source protocol.ValidatorIndex, sealed *lane.Sealed
 				live.invalidBatch = sealed
 			}
 		},
-	})
-	e.config.Actions.StartJob(protocol.JobVoting, func() protocol.Completion { return queue.verifyNextGroup(config) })
+	}
+	live.verifying = append(live.verifying, check)
+	e.lanes.queue.addCheck(check)
+	e.lanes.queue.startJob(&e.config)
 }
 
 // AddVerifiedBatch adds a verified batch to its chain, and starts the rounds on every batch that this links.

@@ -31,7 +31,7 @@ func (e *Engine) buildSampleRoute() *broadcast.SampleRoute {
 		RelayLimits:     peerbudget.Limits{Reserved: relayedBatchCount * lane.Rules{MaxBatchPayments: members.MaxBatchPayments}.GetBudgetBytes(), Period: relayPeriod},
 		GetTime:         e.env.GetTime,
 		ListSubscribers: func(epoch uint64) []protocol.ValidatorIndex { return e.leases.GetLessees(epoch, epoch) },
-		GetMembers:      e.leases.GetMembers, Authorize: e.authorizeRelayed, Deliver: e.deliverRelayed,
+		GetMembers:      e.leases.GetMembers, Authorize: e.authorizeRelayed, Deliver: e.deliverRelayed, IsPaused: e.isLanePaused,
 	})
 }
 
@@ -40,6 +40,13 @@ func (e *Engine) authorizeRelayed(topic broadcast.Topic, payloadSize int) (origi
 		origin = epoch.batchers[topic.GetLane()]
 	}
 	return origin, e.AuthorizeBatch(origin, topic, payloadSize)
+}
+
+// isLanePaused reports whether the batcher's earlier batches flood the statuses. Further ones would get no votes, and
+// cost every validator their shards and their verification. So the batcher seals none, and its relays hold its shards.
+func (e *Engine) isLanePaused(laneIndex int, batcher protocol.ValidatorIndex) bool {
+	epoch := e.FindEpoch(e.voter.GetFloodedEpoch(laneIndex))
+	return epoch != nil && epoch.batchers[laneIndex] == batcher
 }
 
 // deliverRelayed checks the batcher's signature first, because faulty relays can forge a small payload.
@@ -79,6 +86,9 @@ func (e *Engine) countBytesBesideShard() int {
 // fitBatch returns how many of availableCount payments the next batch takes. A shard that is too large costs each of its
 // receivers a second datagram. So an excess waits if it fits beside the next status, and the excess of several rounds shares one such datagram.
 func (e *Engine) fitBatch(availableCount int) int {
+	if availableCount >= e.config.Members.MaxBatchPayments { // The lane has a backlog, and only a full batch permits another in this round.
+		return availableCount
+	}
 	paymentBytes := cmp.Or(e.lanes.paymentBytes, float64(lane.MaxPaymentSize))
 	besideStatus := e.config.MaxMessageBytes - frameBytes - e.voter.GetRequiredStatusBytes() - statusMarginBytes
 	countFitting := func(datagramCount int) int {

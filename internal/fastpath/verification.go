@@ -29,7 +29,8 @@ type batchCheck struct {
 	signed protocol.SignedDigest
 	// isSuspect means that the source of the batch is known to be faulty.
 	isSuspect bool
-	// handleVerdict runs on the event loop.
+	queuedAt  time.Time
+	// handleVerdict runs on the event loop. It runs twice if the batch is adopted while a job verifies it.
 	handleVerdict func(batchVerdict)
 }
 
@@ -51,22 +52,42 @@ func (v batchVerdict) CountPayments() int {
 // checkQueue passes batches from the event loop to the jobs. Its length is at most that of all liveLane.verifying.
 type checkQueue struct {
 	mutex  sync.Mutex
-	checks []batchCheck
+	checks []*batchCheck
+	// hasWaitingJob means that a job has yet to call takeGroup.
+	hasWaitingJob bool
 }
 
-// addCheck must be followed by a job that calls verifyNextGroup.
-func (q *checkQueue) addCheck(check batchCheck) {
+// startJob starts a job if a check would otherwise wait for none.
+func (q *checkQueue) startJob(config *Config) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.checks) > 0 && !q.hasWaitingJob {
+		q.hasWaitingJob = true
+		config.Actions.StartJob(protocol.JobVoting, func() protocol.Completion { return q.verifyNextGroup(config) })
+	}
+}
+
+// addCheck must be followed by startJob.
+func (q *checkQueue) addCheck(check *batchCheck) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.checks = append(q.checks, check)
 }
 
-// takeGroup removes the oldest check and, unless that is suspect, the later ones that fit and are not suspect.
-func (q *checkQueue) takeGroup() (group []batchCheck) {
+// removeCheck has no effect once a job has taken check.
+func (q *checkQueue) removeCheck(check *batchCheck) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.checks = slices.DeleteFunc(q.checks, func(queued *batchCheck) bool { return queued == check })
+}
+
+// takeGroup removes the oldest check and, unless that is suspect, the later ones that fit and are not suspect.
+func (q *checkQueue) takeGroup() (group []*batchCheck) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.hasWaitingJob = false
 	paymentCount := 0
-	q.checks = slices.DeleteFunc(q.checks, func(check batchCheck) bool {
+	q.checks = slices.DeleteFunc(q.checks, func(check *batchCheck) bool {
 		if !check.isSuspect {
 			paymentCount += check.sealed.PaymentCount
 		}
@@ -79,7 +100,7 @@ func (q *checkQueue) takeGroup() (group []batchCheck) {
 	return group
 }
 
-// verifyNextGroup is a protocol.Job. It returns nil if earlier jobs have emptied the queue.
+// verifyNextGroup is a protocol.Job. It returns nil if adoptions have emptied the queue.
 func (q *checkQueue) verifyNextGroup(config *Config) protocol.Completion {
 	group := q.takeGroup()
 	if len(group) == 0 {
@@ -95,6 +116,7 @@ func (q *checkQueue) verifyNextGroup(config *Config) protocol.Completion {
 		for index, verdict := range verdicts {
 			group[index].handleVerdict(verdict)
 		}
+		q.startJob(config)
 	}
 }
 
@@ -106,14 +128,13 @@ type itemKeyring interface {
 var signatureGroupPool = sync.Pool{New: func() any { return new(edverify.Group) }}
 
 // computeVerdicts checks each batch and its batcher's signature.
-func computeVerdicts(config *Config, group []batchCheck) []batchVerdict {
+func computeVerdicts(config *Config, group []*batchCheck) []batchVerdict {
 	signatures := signatureGroupPool.Get().(*edverify.Group)
 	defer signatureGroupPool.Put(signatures)
 	signatures.Reset()
 	keyring, hasItems := config.Keyring.(itemKeyring)
 	verdicts, decodedCount := make([]batchVerdict, len(group)), 0
-	for index := range group {
-		check := &group[index]
+	for index, check := range group {
 		if isForged := !hasItems && !config.Keyring.Verify(check.signed); isForged {
 			verdicts[index] = batchVerdict{}
 		} else if batch, err := check.rules.DecodeBatch(check.sealed, config.Ledger); err != nil {

@@ -37,7 +37,7 @@ var (
 	verdictSigner = keyring.New([32]byte{1}, [][32]byte{verdictKey})
 )
 
-func (c verdictCase) buildCheck() batchCheck {
+func (c verdictCase) buildCheck() *batchCheck {
 	rules := lane.Rules{MaxBatchPayments: 1, MaxEpochBatches: 1}
 	if c.isExpired {
 		rules.TimeMillis = 1000
@@ -47,7 +47,7 @@ func (c verdictCase) buildCheck() batchCheck {
 	spend.Signature[40] ^= c.payerBitMask
 	sealed := lane.Seal(rules.NetworkID, verdictSigner, lane.Header{}, []lane.Payment{spend}).Sealed
 	sealed.Signature[40] ^= c.batcherBitMask
-	return batchCheck{rules: rules, sealed: sealed, signed: protocol.SignedDigest{Signer: c.signerIndex, Digest: sealed.Hash, Signature: sealed.Signature}}
+	return &batchCheck{rules: rules, sealed: sealed, signed: protocol.SignedDigest{Signer: c.signerIndex, Digest: sealed.Hash, Signature: sealed.Signature}}
 }
 
 // The second keyring hides GetSignatureItem, like that of the simulator.
@@ -84,7 +84,7 @@ func TestGroupsAreBoundedAndSeparateSuspectBatches(t *testing.T) {
 	for height, paymentCount := range []int{maxGroupPayments - 2, 1, 1, 1, 1, 1, maxGroupPayments + 1} {
 		sealed := &lane.Sealed{}
 		sealed.Height, sealed.PaymentCount = height, paymentCount
-		queue.addCheck(batchCheck{sealed: sealed, isSuspect: height == 1 || height == 2})
+		queue.addCheck(&batchCheck{sealed: sealed, isSuspect: height == 1 || height == 2})
 	}
 	for _, expected := range [][]int{{0, 3, 4}, {1}, {2}, {5}, {6}, nil} {
 		var heights []int
@@ -98,7 +98,7 @@ func TestGroupsAreBoundedAndSeparateSuspectBatches(t *testing.T) {
 // BenchmarkComputeVerdicts checks the 8 batches of a tick at 15,000 and 60,000 payments/s, with a cold second-level cache.
 func BenchmarkComputeVerdicts(b *testing.B) {
 	for _, paymentCount := range []int{94, 150, 375} {
-		rules, checks := lane.Rules{MaxBatchPayments: paymentCount, MaxEpochBatches: 1}, make([]batchCheck, 8)
+		rules, checks := lane.Rules{MaxBatchPayments: paymentCount, MaxEpochBatches: 1}, make([]*batchCheck, 8)
 		for laneIndex := range checks {
 			payments := make([]lane.Payment, paymentCount)
 			for index := range payments {
@@ -107,7 +107,7 @@ func BenchmarkComputeVerdicts(b *testing.B) {
 				payments[index] = lane.NewPayment(rules.NetworkID, &signed)
 			}
 			sealed := lane.Seal(rules.NetworkID, verdictSigner, lane.Header{Lane: laneIndex}, payments).Sealed
-			checks[laneIndex] = batchCheck{rules: rules, sealed: sealed, signed: protocol.SignedDigest{Digest: sealed.Hash, Signature: sealed.Signature}}
+			checks[laneIndex] = &batchCheck{rules: rules, sealed: sealed, signed: protocol.SignedDigest{Digest: sealed.Hash, Signature: sealed.Signature}}
 		}
 		for _, groupLength := range []int{1, 4, 8} {
 			b.Run(fmt.Sprintf("payments=%d/group=%d", paymentCount, groupLength), func(b *testing.B) {

@@ -72,6 +72,8 @@ type eventLoop struct {
 	self    protocol.ValidatorIndex
 	wal     *walWriter
 	delays  *delayMetrics
+	// hasPartialSample describes the configuration at the start.
+	hasPartialSample bool
 
 	workers     [protocol.JobClassCount]*worker
 	completions chan protocol.Completion
@@ -98,6 +100,9 @@ func (l *eventLoop) run(ctx context.Context) (err error) {
 	}
 	// On a machine with few cores, the execution of a checkpoint would halve the speed of batch verification.
 	l.workers[protocol.JobCheckpoint].addTask(lowerThreadPriority)
+	if l.hasPartialSample { // A late round delays the whole network, and the sample makes up for a late verification (R21).
+		l.workers[protocol.JobVoting].addTask(lowerThreadPriority)
+	}
 	defer func() {
 		close(l.stopping)
 		for _, jobWorker := range l.workers {

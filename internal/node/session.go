@@ -139,6 +139,8 @@ func (s *session) runReplica(ctx context.Context, recovery *storage.Recovery) er
 		self:      n.Self,
 		wal:       s.startWALWriter(),
 		delays:    n.metrics.delays,
+
+		hasPartialSample: !n.Membership.GetLatest().Parameters.IsSampleComplete(),
 	}
 	n.approvals.stopReading()
 	err = loop.run(ctx)

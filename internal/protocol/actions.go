@@ -26,7 +26,7 @@ type JobClass uint8
 
 // Job classes. A job that the whole network waits for never shares a class with work that grows with the load.
 const (
-	JobVoting     JobClass = iota // verification of other validators' batches
+	JobVoting     JobClass = iota // verification of other validators' batches; with a partial sample it has a lower processor priority
 	JobPacking                    // verification of this validator's next batch
 	JobAgreement                  // reports, proposals, votes and certificates
 	JobCheckpoint                 // execution of checkpoints, and other writes to the store; it has a lower processor priority

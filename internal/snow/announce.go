@@ -120,12 +120,15 @@ func (v *Voter) includeActive(laneIndex int, listed *laneExceptions, shareBytes 
 	if listed.activeBits > 8*floodFactor*shareBytes {
 		v.floodedUntil[laneIndex] = v.tick + floodedTicks
 	}
-	if v.tick < v.floodedUntil[laneIndex] {
+	isFlooded := v.tick < v.floodedUntil[laneIndex]
+	if v.floodedEpochs[laneIndex] = 0; isFlooded {
 		freeBits, listed.inactive = 8*floodedLaneBytes, nil
 	}
 	for _, next := range listed.active {
 		if freeBits <= 0 {
-			v.throttledLanes = append(v.throttledLanes, laneIndex)
+			if v.throttledLanes = append(v.throttledLanes, laneIndex); isFlooded {
+				v.floodedEpochs[laneIndex] = next.batch.Epoch
+			}
 			return
 		}
 		*next.claim, freeBits = next.batch.getClaim(), freeBits-next.bitCount
@@ -170,6 +173,9 @@ func (v *Voter) includeCopies(status *Status, chains []*laneState, lanes []laneE
 		}
 	}
 }
+
+// GetFloodedEpoch returns the epoch of the oldest batch that the last status omitted because its lane is flooded, or 0.
+func (v *Voter) GetFloodedEpoch(laneIndex int) uint64 { return v.floodedEpochs[laneIndex] }
 
 // ResetLane forgets that a lane was flooded. The caller invokes it when the batcher has left the live epochs.
 func (v *Voter) ResetLane(laneIndex int) { v.floodedUntil[laneIndex] = 0 }

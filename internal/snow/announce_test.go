@@ -62,9 +62,15 @@ func TestFloodedLaneClaimsOneLargeBatchAtATimeUntilTheFloodHasEnded(t *testing.T
 	if count := countClaimedBatches(f.BuildStatus(StatusHeader{IsRefresh: true}, 900).Lanes[0]); count != 1 || !slices.Equal(f.throttledLanes, []int{0}) {
 		t.Fatalf("a refresh in the last flooded tick has claims on %d batches and throttles lanes %v, expected 1 and lane 0", count, f.throttledLanes)
 	}
+	if epoch := f.GetFloodedEpoch(0); epoch != f.epochs[1].number {
+		t.Fatalf("GetFloodedEpoch is %d during the flood, expected the open epoch", epoch)
+	}
 	f.Step()
 	if count := countClaimedBatches(f.BuildStatus(StatusHeader{IsRefresh: true}, 900).Lanes[0]); count != len(f.epochs[1].batches) || len(f.throttledLanes) > 0 {
 		t.Fatalf("the next refresh has claims on %d batches and throttles lanes %v, expected every batch and no lane", count, f.throttledLanes)
+	}
+	if epoch := f.GetFloodedEpoch(0); epoch != 0 {
+		t.Fatalf("GetFloodedEpoch is %d after the flood, expected 0", epoch)
 	}
 }
 

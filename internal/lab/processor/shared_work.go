@@ -96,6 +96,8 @@ func (c meteredCache) Load(namespace string, key protocol.Hash, compute func() a
 			computed.work[unitDecodedByte] += len(value)
 		case interface{ CountPayments() int }: // The first validator has also verified the other batches of its group.
 			computed.work = work{unitBatchPayment: value.CountPayments()}
+		case interface{ CountDecodedPayments() int }:
+			computed.work[unitAdoptedPayment] += value.CountDecodedPayments()
 		case interface{ GetProposalSize() int }:
 			computed.work[unitProposalByte] += m.scaleToQuorum(value.GetProposalSize())
 		}

@@ -49,6 +49,8 @@ const (
 	unitGroupedVerification
 	unitStrictCheck
 	unitBatchPayment
+	// unitAdoptedPayment is a payment of a batch that is decoded and not verified.
+	unitAdoptedPayment
 	unitDecodedByte
 	unitProposalByte
 	// UnitExecutedPayment is an eligible payment of ledger.Ledger.Prepare, and UnitStoredPayment an applied one that the store indexes.
@@ -68,7 +70,7 @@ const (
 var unitNames = [unitCount]string{
 	"tick", "status", "status_byte", "status_byte_squared", "shard", "shard_byte", "message", "message_byte", "submission", "round", "round_byte",
 	"entry", "final_payment", "applied_payment", "reviewed_entry", "account_read", "job", "packed_key",
-	"signing", "single_verification", "verification_group", "grouped_verification", "strict_check", "batch_payment", "decoded_byte", "proposal_byte",
+	"signing", "single_verification", "verification_group", "grouped_verification", "strict_check", "batch_payment", "adopted_payment", "decoded_byte", "proposal_byte",
 	"executed_payment", "stored_payment", "datagram", "stream_byte", "request", "background_entry",
 }
 

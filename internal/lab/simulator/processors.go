@@ -88,6 +88,9 @@ func (v *validator) createThreads() {
 		v.threads[index] = processor.Thread{Host: v.machine.processors, Weight: processor.NormalWeight}
 	}
 	v.threads[firstWorkerThread+protocol.JobCheckpoint].Weight = processor.LowWeight // as in a node's event loop
+	if !v.shard.genesis.Parameters.IsSampleComplete() {
+		v.threads[firstWorkerThread+protocol.JobVoting].Weight = processor.LowWeight
+	}
 }
 
 // addWork charges a thread for which nothing waits, if the run has processor costs.
