@@ -26,7 +26,6 @@ Verification is the largest thread, so a saturated host starves it first, and it
 | Above 128 validators, verification runs at nice +5 | It is the only work that a host can shed, so the rounds go first |
 | One verification job waits at a time | With a job for each batch, the empty jobs were seconds late, which counted as an overload |
 | A lane that floods the statuses is paused | Its further batches got no votes, but cost shards, verifications and exceptions. One lane had 124 undecided batches |
-| The timeout of a round is 320 ms | The answers of busy hosts take about 150 ms, so a timeout of 160 ms started rounds that raised nothing |
 | A full batch is never shortened to fit its datagrams | It then no longer counted as full, so a lane carried at most one batch a round. With five usable lanes, a frequent payer got no entry for 1 s. Inferred from a trace, and not measured by itself |
 
 A reduced run had an adopt threshold of 52, from its 256 validators, where 2,000 have 99. That would have flattered the first change, so it now has 99.
@@ -54,6 +53,7 @@ The counts vary widely, because a few frequent payers cause most of them: two ne
 |---|---|
 | Alpha 128 and beta 7, with the lock at 3, which also meets 2^-64 | 2,252 against 2,141 ms. Rounds stay at 160 ms. Beta 6 allows only alpha 134 |
 | A round in every tick | 1,681 against 1,543 ms, with 33% more datagrams |
+| A round timeout of always 320 ms | The last three rows above include it. It raised a window of the 38% cut to 2,057 ms, which fails that test |
 | Sealing and relaying in the tick between two slow rounds | 1,671 against 1,543 ms: the entry comes 50 ms sooner, but 42% of the rounds time out |
 | A chain hash in every status, for earlier adoption | 1,547 against 1,524 ms |
 | No verification for 32 rounds after an adoption has overtaken one | 1,661 against 1,652 ms |

@@ -20,7 +20,7 @@
 //     batch which some validators leave behind lacks their answers next, and soon loses a whole round. A congested
 //     network also carries fewer statuses this way.
 //   - The wait has a timeout of two ticks, so that faulty batchers cannot delay the rounds without limit. Above 128
-//     validators, the timeout is at least 320 ms, because a round without its answers only adds to a congestion.
+//     validators, the timeout is at least twice the round trip of the sample, within 160 to 320 ms (package peerhealth).
 //     A smaller network never waits if a status takes over a tick.
 //   - Between two rounds, a validator decides the batches whose last answers have arrived, and releases their outcomes
 //     after a second sync, because only statuses need a tick. Contested entries wait for the next round.

@@ -16,7 +16,7 @@ const (
 	// statusTargetBytes is the size up to which a status takes copies. It is less if a shard needs the bytes.
 	statusTargetBytes = 380
 	// roundTimeoutTicks limits the time between rounds, and so the delay that faulty batchers can cause. With a partial sample
-	// a round without its answers would only add to the congestion, so there the timeout exceeds the delays of any geography and of busy hosts.
+	// a round without its answers would only add to the congestion, so there the timeout exceeds the delays of the geography.
 	roundTimeoutTicks = 2
 	// stragglerTimeout is how long a round waits for the other batches once half can rise. A faulty lane costs each round that much.
 	stragglerTimeout = 22 * time.Millisecond
@@ -115,7 +115,7 @@ func (e *Engine) getRoundTimeout() time.Duration {
 	case e.rounds.isStalled: // There are no answers to wait for, and the statuses still carry the batches.
 		return 0
 	case e.sampleRoute != nil:
-		return max(timeout, peerhealth.MaxAnswerTimeout)
+		return max(timeout, e.detector.GetAnswerTimeout())
 	case e.detector.GetRoundTrip() <= roundTimeoutTicks*tick+tick/4: // A status takes about one tick at most.
 		return timeout
 	default: // The answers take several ticks, and statuses are cheap. So the batches of different ticks take turns.

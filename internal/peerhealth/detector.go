@@ -8,7 +8,7 @@
 // the rounds are fast, from an absent quarter, with which they fail. So each status tells whether its sender observes an outage.
 // With 2,000 validators, about 8% do so in the first case and 62% in the second.
 //
-// The timeouts of stalls and polls follow the measured round trip of the sample ([Detector.GetAnswerTimeout]).
+// The timeouts of rounds and polls follow the measured round trip of the sample ([Detector.GetAnswerTimeout]).
 //
 // A wrong result only ends an epoch or a view early, or sends a payment to another lane or gateway. No safety rule depends on it.
 package peerhealth
