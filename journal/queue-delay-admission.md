@@ -58,6 +58,36 @@ Simulator, 10 validators, five to a link of 3.3 MB/s. The figure is the worst 10
 A weight of 6 for links reacted sooner, but a reduced simulation at the peak load has a link delay of 50 to 80 ms, and then began to limit. With 30 payments/s and links that the statuses alone congest, declines
 only lost payments, so the network's delay counts from 100 entries/s.
 
+## Results
+
+Real processes at 90a4f631 on 32 quiet AMD EPYC cores with AVX2, 5 validators, no faults, continental, 1,472-byte datagrams. Each row is one run unless it says otherwise, up to four shared the machine,
+and none alternated with the old version. `bench` had `--timeout 8s`.
+
+| Run | Result |
+|---|---|
+| `sustained-processors` | Passes: 7,008 to 7,228 final/s with a capacity of 6,966 |
+| `spam-processors` | Passes: a worst p99 of 1.17 s |
+| `saturation-5`; `saturation-10` | p99 of status 429: 0.98 s; **1.50 s, which fails (KB670)**. Earlier versions had 0.3 to 0.5 s |
+| SIGSTOP of the generator for 0.3 s, at 15,000/s; at 3,000 checkouts/s; 500,000 wallets | The worst second's p99 rises from 0.31 s to 0.79 s; to 0.68 s |
+| `--wallets 2000000 --rate 45000`, three runs | No collapse, but **8 to 13% have no outcome**, with a p50 of 1.0 to 1.3 s and 2.2 requests per payment |
+| 4,200 checkouts/s for 60 s on 2 cores, whose ramp passes a p99 of 2 s near 1,400/s; 500,000 wallets | **Goodput by 10 s of 995, 1,379, 540, 973, 1,408 and 1,771.** The p99 is under 2 s from 4 s after the end. The generator's lag had a p99 of 1.7 s |
+| 2,400 checkouts/s for 60 s on one loopback of 40 Mbit/s with a buffer of 1 s, whose ramp ends near 750/s; 100,000 wallets | **203, and then at most 1.** No recovery within 12 s |
+
+The causes of the misses are inferred, not traced:
+
+- KB670: the first burst may wait for 400 ms instead of 100, and a rejecting reader yields its thread.
+- At 45,000/s, the lab never repeats a payment that has timed out, so it blocks its payer's later ones.
+- On the limited link, tills' waits are not shed, and a checkout made 8.3 requests. Those alone can fill it. A till would have to learn of full links and poll.
+
+`simulate --reduced --checkout --warm-up 3s --seconds 7 --timeout 8s --convergence-timeout 3s --seed 2` shows no loss. Both runs with liars failed that short convergence check.
+
+| Fault | p99 and payments without an outcome, before | After |
+|---|---|---|
+| 30% cut off for 4 s, with a link weight of 6 and no stated link delay | 6.95 s; 385 | 6.63 s; 199 |
+| `mixed`; other changes lie between the two commits too | 3.70 s; 1 | 3.33 s; 0 |
+
+A stall of fsync and a few slow hosts were not tested.
+
 ## Changed tests
 
 | Test | Change |

@@ -3,6 +3,6 @@ package payment
 const (
 	// RetryAfterMillisHeader refines Retry-After, which has whole seconds, in the answers of an overloaded gateway.
 	RetryAfterMillisHeader = "Retry-After-Ms"
-	// LowPriorityParameter, in the query string of a submission, marks a hedge or a late retry. A gateway near its limit declines those first.
+	// LowPriorityParameter marks a hedge or a late retry in the query string of a submission. A gateway near its limit declines those first.
 	LowPriorityParameter = "priority=low"
 )
