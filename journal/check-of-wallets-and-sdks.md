@@ -100,3 +100,26 @@ The first check proposed this rule, and underestimated its cost. Deleting it reo
 | `TestWalletFilesOfReleasesOpenWhole` | As strict on the data, and it also forbids submitting a verified record. A repeat from a file of version 1 now needs a connection |
 | `TestLowSequenceNumberDoesNotBlockSendAfterAKeptSeries` | **Weaker:** its confirmation hides KB540 |
 | `checkRecovery` of `TestModel`, which the author's list omits | **Weaker:** it confirms for a single file too, and the new assertion against that excludes the runs in which outcomes are forgotten |
+
+## Third check
+
+A third model that wrote none of the code ran each scenario once with the commands, on five validator processes on loopback and 3 cores. Proxies were silent, delayed proofs by 2.3 s, claimed `forgotten` or hid payments.
+
+| Subject | Verdict |
+|---|---|
+| The changed model test (60cb828e) | Right, and as strict. With the forgery left armed, seed 2547 fails the new assertion. A task's status is unverified only with `TrustGateways` |
+| 6d91b40a, 801a9422, 1bafdbaa; 1cda8516 after a restore from an archive | Hold |
+| Two devices and a restored file; a second phone; an offline replacement; repeats; another amount | Hold |
+| A silent and a lying gateway of three | 0.2 to 0.3 s, and 1.3 s after an abandoned sale |
+| Unparsable output of `payment wait --follow --json` | Not reproduced. Probably a reader of one JSON value: stdout has one for each payment, so it is empty if only another amount was paid |
+| A wait after a restore | It found the payment in a young network. With an image after the payment and no history, it **fails** even at an archive (KB860), which probably explains the wait in [KB521](bugs/kb521-forgotten-duplicate.md) |
+
+These verdicts on the remainders are from reading, and no fix was built.
+
+| Bug | Argument | Fix left to try |
+|---|---|---|
+| KB9 | Right for zero references and unbounded time. It omits renewed requests, and a missing proof is a trade-off | Settle a non-zero reference by payer, payee, amount and reference, without the expiry, while the first settlement is retained |
+| KB10 | Right until the second shop submits. After that, only the format of earlier tills prevents a fix | An exact payment with the payer's void of the abandoned one, for requests that announce support |
+| KB11 | Right while a void of version 1 spends its coin | None |
+| KB505 | It covers only proofs that can be replayed | Sampled validators sign their current epoch with the till's nonce, and the sale begins after that epoch. That needs no clock or list, but each sale waits |
+| KB330 | Right for unsigned votes, but run 1 exceeds the fault bound and run 2 does not, so it is a choice | The entry's rule of over f reports, in networks that require the register |
