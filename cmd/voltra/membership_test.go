@@ -155,6 +155,7 @@ func TestValidatorsJoinChangeKeysAndLeaveDuringPayments(t *testing.T) {
 	f.KillValidators(absent)
 	waitUntil(t, "an image is the shorter way to catch up", func() bool { return f.getStatus(0).Checkpoint > 45 })
 	second := f.createNewcomer("")
+	second.descriptor = governancetest.NewReplacement(f.Genesis.NetworkID, f.seeds[successor], second.descriptor.Address, replaced)
 	require.Equal(t, http.StatusAccepted, f.postOperation(f.getOperators().SignOperation(f.fetchState(), replaced, governance.KindReplaceKeys, second.descriptor.AppendTo(nil))))
 	f.waitUntilVoting(successor)
 	require.Equal(t, replaced, f.getStatus(successor).ValidatorIndex)

@@ -1,7 +1,9 @@
 package governance
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -33,7 +35,11 @@ func CheckAddress(address string) error {
 	return nil
 }
 
-// Descriptor is a validator whose SeatID and PeerID are zero. The signature of its voting key shows that its author holds that key.
+// NewSeatID is the SeatID of a Descriptor for an admission.
+const NewSeatID membership.SeatID = math.MaxInt32
+
+// Descriptor is a validator whose PeerID is zero. Its SeatID is NewSeatID, or the seat whose keys it replaces.
+// The signature of its voting key shows that the holder of that key consents, so no other seat can claim the key.
 type Descriptor struct {
 	membership.Validator
 	Signature payment.Signature
@@ -51,7 +57,7 @@ func (d *Descriptor) AppendTo(encoded []byte) []byte {
 
 func readDescriptor(reader *wire.Reader) Descriptor {
 	descriptor := Descriptor{Validator: membership.ReadValidator(reader)}
-	if reader.ReadInto(descriptor.Signature[:]); descriptor.SeatID != 0 || descriptor.PeerID != 0 {
+	if reader.ReadInto(descriptor.Signature[:]); descriptor.PeerID != 0 {
 		reader.Fail()
 	}
 	return descriptor
@@ -65,10 +71,11 @@ func (d *Descriptor) Validate(network payment.NetworkID) error {
 	if !edverify.Verify(&edverify.Item{PublicKey: d.PublicKey, Message: d.ComputeDigest(network), Signature: d.Signature}) {
 		return fmt.Errorf("descriptor is not signed by its public_key %x for network %s", d.PublicKey, network)
 	}
-	return CheckAddress(d.Address)
+	return cmp.Or(CheckAddress(d.Address), checkOperatorKey(d.OperatorKey))
 }
 
-// addCandidate gives descriptor the next unused peer ID.
+// addCandidate gives descriptor the next unused peer ID. It accepts another peer's transport key, because a descriptor
+// does not prove the possession of that, and a refusal would let one seat block a newcomer. A handshake binds both peer IDs.
 func (s *State) addCandidate(number uint64, descriptor *Descriptor, seatID membership.SeatID) error {
 	if err := descriptor.Validate(s.Current.NetworkID); err != nil {
 		return err
@@ -78,9 +85,6 @@ func (s *State) addCandidate(number uint64, descriptor *Descriptor, seatID membe
 		peer := &peers[index]
 		if isUsed[peer.PeerID] = true; peer.PublicKey == descriptor.PublicKey {
 			return fmt.Errorf("public_key %x already belongs to seat %d", peer.PublicKey, peer.SeatID)
-		}
-		if peer.TransportKey == descriptor.TransportKey {
-			return fmt.Errorf("transport_key %x already belongs to seat %d", peer.TransportKey, peer.SeatID)
 		}
 	}
 	if len(peers) >= membership.PeerIDCount {
@@ -105,18 +109,18 @@ func (s *State) dropUnscheduledCandidate(seatID membership.SeatID) {
 	}
 }
 
-func (s *State) replaceKeys(number uint64, seat *Seat, operation *Operation) error {
-	reader := wire.NewReader(operation.Body)
+func (s *State) replaceKeys(number uint64, operation *Operation) error {
+	seat, reader := s.FindSeat(operation.SeatID), wire.NewReader(operation.Body)
 	descriptor := readDescriptor(&reader)
 	switch s.dropUnscheduledCandidate(seat.SeatID); {
 	case reader.Finish() != nil:
 		return fmt.Errorf("decode descriptor: %w", wire.ErrMalformed)
-	case seat.LeavingSince != 0:
-		return fmt.Errorf("seat %d is leaving since checkpoint %d", seat.SeatID, seat.LeavingSince)
+	case descriptor.SeatID != seat.SeatID:
+		return fmt.Errorf("descriptor is not signed for seat %d", seat.SeatID)
 	case s.findCandidateIndex(seat.SeatID) >= 0:
 		return fmt.Errorf("seat %d already gets new keys in epoch %d", seat.SeatID, s.Pending.FirstEpoch)
 	}
-	return s.addCandidate(number, &descriptor, seat.SeatID)
+	return cmp.Or(seat.checkNotLeaving(), seat.chargePeerChange(number), s.addCandidate(number, &descriptor, seat.SeatID))
 }
 
 func (s *State) markReady(number uint64, operation *Operation) (*State, error) {

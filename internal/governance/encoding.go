@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -20,15 +21,19 @@ func (s *State) Encode() []byte {
 	}
 	encoded = wire.AppendUvarint(wire.AppendUvarint(encoded, s.NextSeatID), s.NextPeerID)
 	encoded = appendList(encoded, s.Seats, func(seat *Seat, encoded []byte) []byte {
-		return wire.AppendUvarint(wire.AppendUvarint(seat.AppendTo(encoded), seat.Counter), seat.LeavingSince)
+		return wire.AppendUvarint(wire.AppendUvarint(appendProgress(seat.AppendTo(encoded), &seat.Progress), seat.LeavingSince), seat.BurstRestoredAt)
 	})
 	encoded = appendList(encoded, s.Candidates, func(candidate *Candidate, encoded []byte) []byte {
 		return wire.AppendUvarint(wire.AppendUvarint(candidate.AppendTo(encoded), candidate.AdmittedAt), candidate.ReadySince)
 	})
-	return appendList(appendList(encoded, s.Retired, (*membership.Validator).AppendTo), s.Motions, (*Motion).appendTo)
+	encoded = appendList(appendList(encoded, s.Retired, (*membership.Validator).AppendTo), s.Motions, appendMotion)
+	encoded = appendList(s.Council.appendTo(encoded), s.Council.Members, func(member *Operator, encoded []byte) []byte {
+		return appendProgress(append(wire.AppendUvarint(encoded, member.ID), member.Key[:]...), &member.Progress)
+	})
+	return appendNumbers(encoded, s.Council.PassedAt)
 }
 
-// DecodeState is the inverse of State.Encode. The caller has compared encoded with a certified governance root.
+// DecodeState is the inverse of State.Encode. It does not compare encoded with a certified governance root.
 func DecodeState(network payment.NetworkID, encoded []byte) (*State, error) {
 	reader, s := wire.NewReader(encoded), &State{}
 	if version := reader.ReadUint8(); version != stateVersion {
@@ -40,16 +45,57 @@ func DecodeState(network payment.NetworkID, encoded []byte) (*State, error) {
 	}
 	s.NextSeatID, s.NextPeerID = readSeatID(&reader), membership.PeerID(reader.ReadInt(membership.PeerIDCount-1))
 	s.Seats = readList(&reader, func(reader *wire.Reader) Seat {
-		return Seat{Validator: membership.ReadValidator(reader), Counter: reader.ReadUvarint(), LeavingSince: reader.ReadUvarint()}
+		return Seat{Validator: membership.ReadValidator(reader), Progress: readProgress(reader), LeavingSince: reader.ReadUvarint(), BurstRestoredAt: reader.ReadUvarint()}
 	})
 	s.Candidates = readList(&reader, func(reader *wire.Reader) Candidate {
 		return Candidate{Validator: membership.ReadValidator(reader), AdmittedAt: reader.ReadUvarint(), ReadySince: reader.ReadUvarint()}
 	})
-	s.Retired, s.Motions = readList(&reader, membership.ReadValidator), readList(&reader, readMotion)
+	s.Retired = readList(&reader, membership.ReadValidator)
+	s.Motions = readList(&reader, func(reader *wire.Reader) Motion { return readMotion(network, reader) })
+	s.Council.Mandate = readMandate(&reader)
+	s.Council.Members = readList(&reader, func(reader *wire.Reader) Operator {
+		return Operator{ID: readSeatID(reader), Key: read32Bytes(reader), Progress: readProgress(reader)}
+	})
+	s.Council.PassedAt = readList(&reader, (*wire.Reader).ReadUvarint)
 	if err := cmp.Or(currentError, pendingError, reader.Finish()); err != nil {
 		return nil, fmt.Errorf("decode governance state: %w", err)
 	}
 	return s, nil
+}
+
+func appendProgress(encoded []byte, progress *Progress) []byte {
+	return append(wire.AppendUvarint(encoded, progress.Counter), progress.LastOperation[:]...)
+}
+
+func readProgress(reader *wire.Reader) Progress {
+	return Progress{Counter: reader.ReadUvarint(), LastOperation: read32Bytes(reader)}
+}
+
+func appendMotion(motion *Motion, encoded []byte) []byte {
+	encoded = wire.AppendBytes(wire.AppendUvarint(wire.AppendUvarint(encoded, motion.ProposedAt), motion.ProposalCounter), motion.Content)
+	return wire.AppendUvarint(appendNumbers(appendNumbers(encoded, motion.Approvals), motion.Vetoes), motion.EffectiveAt)
+}
+
+func readMotion(network payment.NetworkID, reader *wire.Reader) Motion {
+	motion := Motion{
+		ProposedAt: reader.ReadUvarint(), ProposalCounter: reader.ReadUvarint(), Content: bytes.Clone(reader.ReadBytes()),
+		Approvals: readList(reader, readSeatID), Vetoes: readList(reader, readSeatID), EffectiveAt: reader.ReadUvarint(),
+	}
+	if len(motion.Approvals) == 0 {
+		reader.Fail()
+		return motion
+	}
+	motion.ID = ComputeMotionID(network, &Operation{SeatID: motion.Approvals[0], Counter: motion.ProposalCounter, Body: motion.Content})
+	return motion
+}
+
+func read32Bytes(reader *wire.Reader) (value [32]byte) {
+	reader.ReadInto(value[:])
+	return value
+}
+
+func appendNumbers[T membership.SeatID | uint64](encoded []byte, numbers []T) []byte {
+	return appendList(encoded, numbers, func(number *T, encoded []byte) []byte { return wire.AppendUvarint(encoded, *number) })
 }
 
 func readSeatID(reader *wire.Reader) membership.SeatID {

@@ -141,13 +141,14 @@ func TestNetworkGrowsPast128AndShrinksWithinTheChurnLimits(t *testing.T) {
 
 func TestReplacedKeysKeepTheSeatAndItsIndex(t *testing.T) {
 	c := newChain(t, 5)
-	descriptor := c.newDescriptor(0)
+	descriptor := governancetest.NewReplacement(c.Current.NetworkID, getSeed(5), "host:2", 2)
 	c.applyOperations(operators.SignOperation(c.State, 2, governance.KindReplaceKeys, descriptor.AppendTo(nil)))
 	signedByOldKey := operators.SignOperation(c.State, 2, governance.KindLeave, nil)
 	c.declareCandidatesReady()
 	c.completeChanges()
 	descriptor.SeatID, descriptor.PeerID = 2, 5
-	require.Equal(t, governance.Seat{Validator: descriptor.Validator, Counter: 1}, c.Seats[2])
+	require.Equal(t, descriptor.Validator, c.Seats[2].Validator)
+	require.EqualValues(t, 1, c.Seats[2].Counter)
 	require.Equal(t, membership.PeerID(2), c.Retired[0].PeerID)
 	_, err := c.ApplyOperation(c.number+1, signedByOldKey)
 	require.ErrorContains(t, err, "is not signed by")
@@ -158,7 +159,7 @@ func TestInvalidOperationHasAnErrorAndNoEffect(t *testing.T) {
 	admission := c.signAdmission(1)
 	c.applyOperations(admission...)
 	signReplacement := func(seed [32]byte, address string, editDescriptor func(*governance.Descriptor)) []byte {
-		descriptor := governancetest.NewDescriptor(c.Current.NetworkID, seed, address)
+		descriptor := governancetest.NewReplacement(c.Current.NetworkID, seed, address, 0)
 		editDescriptor(&descriptor)
 		return operators.SignOperation(c.State, 0, governance.KindReplaceKeys, descriptor.AppendTo(nil))
 	}

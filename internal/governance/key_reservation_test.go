@@ -7,20 +7,16 @@ import (
 
 	"voltra.dev/voltra/internal/governance"
 	"voltra.dev/voltra/internal/governance/governancetest"
-	"voltra.dev/voltra/internal/knownbug"
 )
 
 // A descriptor proves the possession of its voting key, but not of its transport key.
 func TestOneSeatCannotBlockAnAdmission(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB802", "already belongs to seat 4") {
-		return
-	}
 	c := newChain(t, 5)
 	operations, newcomer := c.signAdmission(1), c.newDescriptor(0)
 	c.applyOperations(operations[0])
 
 	faultySeed := [32]byte{2}
-	replacement := governancetest.NewDescriptor(c.Current.NetworkID, faultySeed, "host:3")
+	replacement := governancetest.NewReplacement(c.Current.NetworkID, faultySeed, "host:3", 4)
 	replacement.TransportKey = newcomer.TransportKey
 	replacement.Signature = governancetest.NewSigner(faultySeed)(replacement.ComputeDigest(c.Current.NetworkID))
 	c.applyOperations(operators.SignOperation(c.State, 4, governance.KindReplaceKeys, replacement.AppendTo(nil)))

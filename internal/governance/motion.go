@@ -8,96 +8,89 @@ import (
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
 )
 
-// MotionKind is the first byte of Motion.Content.
-type MotionKind uint8
+const motionDomain = "voltra/motion/1"
 
-// MotionAdmit continues with a list of descriptors, each of which becomes the candidate for a new seat.
-const MotionAdmit MotionKind = 1
-
-// Motion is a change that takes effect with the approvals of a quorum of the seats. Each seat has at most one open motion.
+// Motion is an Action that takes effect with the approvals of a quorum of the seats, or by the Council if a member has proposed it.
 type Motion struct {
-	// ID is the digest of its KindPropose.
-	ID         protocol.Hash
-	ProposedAt uint64
-	Content    []byte
-	// Approvals starts with the proposer. It can hold seats that have left, which do not count.
-	Approvals []membership.SeatID
+	// ID is ComputeMotionID. It is not encoded, so an unverified State cannot show an ID with another Content.
+	ID protocol.Hash
+	// ProposedAt is the checkpoint of its KindPropose, and ProposalCounter the counter.
+	ProposedAt, ProposalCounter uint64
+	// Content is an encoded Action.
+	Content []byte
+	// Approvals starts with the proposer. It and Vetoes can hold seats that have left, which do not count.
+	Approvals, Vetoes []membership.SeatID
+	// EffectiveAt is the checkpoint that ends the notice of a motion that the Council has passed, or 0.
+	EffectiveAt uint64
 }
 
-func (m *Motion) appendTo(encoded []byte) []byte {
-	encoded = wire.AppendBytes(wire.AppendUvarint(append(encoded, m.ID[:]...), m.ProposedAt), m.Content)
-	return appendList(encoded, m.Approvals, func(id *membership.SeatID, encoded []byte) []byte { return wire.AppendUvarint(encoded, *id) })
+// ComputeMotionID returns the ID of the motion that an operation of KindPropose opens.
+func ComputeMotionID(network payment.NetworkID, proposal *Operation) protocol.Hash {
+	return protocol.ComputeDigest(motionDomain, network, append(wire.AppendUvarint(wire.AppendUvarint(nil, proposal.SeatID), proposal.Counter), proposal.Body...))
 }
 
-func readMotion(reader *wire.Reader) (motion Motion) {
-	reader.ReadInto(motion.ID[:])
-	motion.ProposedAt, motion.Content, motion.Approvals = reader.ReadUvarint(), bytes.Clone(reader.ReadBytes()), readList(reader, readSeatID)
-	return motion
-}
-
-// EncodeAdmission returns the Motion.Content that admits descriptors.
-func EncodeAdmission(descriptors []Descriptor) []byte {
-	return appendList([]byte{byte(MotionAdmit)}, descriptors, (*Descriptor).AppendTo)
-}
-
-// proposeMotion replaces the open motion of seat, if it has one.
-func (s *State) proposeMotion(number uint64, seat *Seat, operation *Operation) error {
-	if err := s.cloneState().executeMotion(number, operation.Body); err != nil {
+// proposeMotion replaces the proposer's motion that still collects approvals, if there is one.
+func (s *State) proposeMotion(number uint64, operation *Operation) error {
+	if err := s.cloneState().executeAction(number, operation.Body); err != nil {
 		return err
 	}
-	s.Motions = slices.DeleteFunc(s.Motions, func(motion Motion) bool { return motion.Approvals[0] == seat.SeatID })
-	s.Motions = append(s.Motions, Motion{ID: operation.ComputeDigest(s.Current.NetworkID), ProposedAt: number, Content: bytes.Clone(operation.Body)})
-	return s.addApproval(number, len(s.Motions)-1, seat.SeatID)
+	if s.Council.FindMember(operation.SeatID) != nil {
+		if _, err := s.Council.checkAuthority(number, operation.Body); err != nil {
+			return err
+		}
+	}
+	s.Motions = slices.DeleteFunc(s.Motions, func(motion Motion) bool { return motion.Approvals[0] == operation.SeatID && motion.EffectiveAt == 0 })
+	s.Motions = append(s.Motions, Motion{
+		ID: ComputeMotionID(s.Current.NetworkID, operation), ProposedAt: number, ProposalCounter: operation.Counter, Content: bytes.Clone(operation.Body),
+	})
+	return s.addApproval(number, &s.Motions[len(s.Motions)-1], operation.SeatID)
 }
 
-func (s *State) approveMotion(number uint64, seat *Seat, operation *Operation) error {
-	index := slices.IndexFunc(s.Motions, func(motion Motion) bool { return bytes.Equal(motion.ID[:], operation.Body) })
+// FindMotion returns the open motion with id.
+func (s *State) FindMotion(id []byte) (*Motion, error) {
+	index := slices.IndexFunc(s.Motions, func(motion Motion) bool { return bytes.Equal(motion.ID[:], id) })
 	if index < 0 {
-		return fmt.Errorf("no open motion has the ID %.32x", operation.Body)
+		return nil, fmt.Errorf("no open motion has the ID %.32x", id)
 	}
-	if slices.Contains(s.Motions[index].Approvals, seat.SeatID) {
-		return fmt.Errorf("seat %d has already approved motion %x", seat.SeatID, operation.Body)
-	}
-	return s.addApproval(number, index, seat.SeatID)
+	return &s.Motions[index], nil
 }
 
-func (s *State) addApproval(number uint64, motionIndex int, seatID membership.SeatID) error {
-	motion := &s.Motions[motionIndex]
-	if motion.Approvals = append(slices.Clip(motion.Approvals), seatID); s.CountApprovals(motion) < s.Current.Parameters.Quorum {
-		return nil
+func (s *State) closeMotion(id protocol.Hash) {
+	s.Motions = slices.DeleteFunc(s.Motions, func(motion Motion) bool { return motion.ID == id })
+}
+
+func (s *State) approveMotion(number uint64, operation *Operation) error {
+	motion, err := s.FindMotion(operation.Body)
+	switch {
+	case err != nil:
+		return err
+	case slices.Contains(motion.Approvals, operation.SeatID):
+		return fmt.Errorf("seat %d has already approved motion %x", operation.SeatID, operation.Body)
+	case s.FindSeat(operation.SeatID) == nil && !s.Council.HasProposed(*motion):
+		return fmt.Errorf("council member %d cannot approve motion %x, which a seat has proposed", operation.SeatID, operation.Body)
+	}
+	return s.addApproval(number, motion, operation.SeatID)
+}
+
+func (s *State) addApproval(number uint64, motion *Motion, id membership.SeatID) error {
+	if motion.Approvals = append(slices.Clip(motion.Approvals), id); s.CountSeats(motion.Approvals) < s.Current.Parameters.Quorum {
+		return s.Council.startNotice(number, motion)
 	}
 	content := motion.Content
-	s.Motions = slices.Delete(s.Motions, motionIndex, motionIndex+1)
-	return s.executeMotion(number, content)
+	s.closeMotion(motion.ID)
+	return s.executeAction(number, content)
 }
 
-// CountApprovals returns how many of the present seats have approved motion.
-func (s *State) CountApprovals(motion *Motion) (count int) {
-	approvals := slices.Sorted(slices.Values(motion.Approvals))
+// CountSeats returns how many of the present seats are among ids.
+func (s *State) CountSeats(ids []membership.SeatID) (count int) {
+	ids = slices.Sorted(slices.Values(ids))
 	for index := range s.Seats {
-		if _, hasApproved := slices.BinarySearch(approvals, s.Seats[index].SeatID); hasApproved {
+		if _, isIncluded := slices.BinarySearch(ids, s.Seats[index].SeatID); isIncluded {
 			count++
 		}
 	}
 	return count
-}
-
-func (s *State) executeMotion(number uint64, content []byte) error {
-	reader := wire.NewReader(content)
-	if kind := MotionKind(reader.ReadUint8()); kind != MotionAdmit {
-		return fmt.Errorf("motion kind %d is unknown", kind)
-	}
-	descriptors := readList(&reader, readDescriptor)
-	if reader.Finish() != nil || len(descriptors) == 0 {
-		return fmt.Errorf("decode the descriptors of the motion: %w", wire.ErrMalformed)
-	}
-	for index := range descriptors {
-		if err := s.addCandidate(number, &descriptors[index], s.NextSeatID); err != nil {
-			return fmt.Errorf("descriptor %d: %w", index, err)
-		}
-		s.NextSeatID++
-	}
-	return nil
 }

@@ -24,7 +24,7 @@ const (
 // Kind selects the effect of an Operation, and the meaning of its Body.
 type Kind uint8
 
-// The operator key of the seat signs each kind except KindReady.
+// The operator key of the seat signs each kind except KindReady. A council member can sign KindPropose and KindApprove.
 const (
 	// KindPropose opens a motion, and approves it. The body is Motion.Content.
 	KindPropose Kind = 1 + iota
@@ -36,11 +36,18 @@ const (
 	KindReplaceKeys
 	// KindReady declares that the candidate for the seat has caught up. That candidate's voting key signs it, with AdmittedAt as the counter. It has no body.
 	KindReady
+	// KindSetAddress has the seat's new host:port as its body.
+	KindSetAddress
+	// KindSetOperatorKey has the seat's new operator key as its body.
+	KindSetOperatorKey
+	// KindVeto has the Motion.ID of a motion of the Council as its body.
+	KindVeto
 )
 
-// seatHandlers modify a clone of the State, which is discarded after an error.
-var seatHandlers = map[Kind]func(s *State, number uint64, seat *Seat, operation *Operation) error{
-	KindPropose: (*State).proposeMotion, KindApprove: (*State).approveMotion, KindLeave: (*State).leaveSeat, KindReplaceKeys: (*State).replaceKeys,
+// handlers modify a clone of the State, which is discarded after an error. State.findAuthor has accepted the operation.
+var handlers = map[Kind]func(s *State, number uint64, operation *Operation) error{
+	KindPropose: (*State).proposeMotion, KindApprove: (*State).approveMotion, KindVeto: (*State).vetoMotion, KindLeave: (*State).leaveSeat,
+	KindReplaceKeys: (*State).replaceKeys, KindSetAddress: (*State).setAddress, KindSetOperatorKey: (*State).setOperatorKey,
 }
 
 // Signer returns the Ed25519 signature of digest.
@@ -100,20 +107,22 @@ func (s *State) ApplyOperation(number uint64, encoded []byte) (*State, error) {
 	if operation.Kind == KindReady {
 		return s.markReady(number, operation)
 	}
-	handleOperation, seat := seatHandlers[operation.Kind], s.FindSeat(operation.SeatID)
+	handleOperation := handlers[operation.Kind]
 	if handleOperation == nil {
 		return nil, fmt.Errorf("operation kind %d is unknown", operation.Kind)
 	}
-	if seat == nil {
+	key, progress := s.findAuthor(operation)
+	if progress == nil {
 		return nil, fmt.Errorf("configuration %d has no seat %d", s.Current.Number, operation.SeatID)
 	}
-	if err := s.authenticateOperation(operation, seat.OperatorKey, seat.Counter); err != nil {
+	if err := s.authenticateOperation(operation, key, progress.Counter); err != nil {
 		return nil, err
 	}
 	next := s.cloneState()
-	seat = next.FindSeat(operation.SeatID)
-	seat.Counter++
-	if err := handleOperation(next, number, seat, operation); err != nil {
+	_, progress = next.findAuthor(operation)
+	progress.Counter++
+	progress.LastOperation = operation.ComputeDigest(s.Current.NetworkID)
+	if err := handleOperation(next, number, operation); err != nil {
 		return nil, err
 	}
 	return next, nil
@@ -126,14 +135,5 @@ func (s *State) authenticateOperation(operation *Operation, key [32]byte, counte
 	if !edverify.Verify(&edverify.Item{PublicKey: key, Message: operation.ComputeDigest(s.Current.NetworkID), Signature: operation.Signature}) {
 		return fmt.Errorf("operation is not signed by the key %x of seat %d for network %s", key, operation.SeatID, s.Current.NetworkID)
 	}
-	return nil
-}
-
-func (s *State) leaveSeat(number uint64, seat *Seat, _ *Operation) error {
-	if seat.LeavingSince != 0 {
-		return fmt.Errorf("seat %d is leaving since checkpoint %d", seat.SeatID, seat.LeavingSince)
-	}
-	seat.LeavingSince = number
-	s.dropUnscheduledCandidate(seat.SeatID)
 	return nil
 }

@@ -18,12 +18,12 @@ func TestApprovalOfASeatThatHasLeftDoesNotCount(t *testing.T) {
 	require.Len(t, c.Seats, 5)
 	c.applyOperations(operations[3])
 	require.Empty(t, c.Candidates)
-	require.Equal(t, 3, c.CountApprovals(&c.Motions[0]))
+	require.Equal(t, 3, c.CountSeats(c.Motions[0].Approvals))
 }
 
 func TestLeaveKeepsTheCandidateOfAPendingChange(t *testing.T) {
 	c := newChain(t, 6)
-	descriptor := c.newDescriptor(0)
+	descriptor := governancetest.NewReplacement(c.Current.NetworkID, getSeed(c.NextPeerID), "host:2", 2)
 	c.applyOperations(operators.SignOperation(c.State, 2, governance.KindReplaceKeys, descriptor.AppendTo(nil)))
 	c.declareCandidatesReady()
 	c.applyOperations(operators.SignOperation(c.State, 2, governance.KindLeave, nil))
@@ -34,7 +34,7 @@ func TestLeaveKeepsTheCandidateOfAPendingChange(t *testing.T) {
 
 func TestVotingKeyHasOneSeat(t *testing.T) {
 	c := newChain(t, 5)
-	descriptor := c.newDescriptor(0)
+	descriptor := governancetest.NewReplacement(c.Current.NetworkID, getSeed(c.NextPeerID), "host:2", 0)
 	descriptor.PublicKey = c.Seats[1].PublicKey
 	descriptor.Signature = governancetest.NewSigner(getSeed(1))(descriptor.ComputeDigest(c.Current.NetworkID))
 	_, err := c.ApplyOperation(1, operators.SignOperation(c.State, 0, governance.KindReplaceKeys, descriptor.AppendTo(nil)))

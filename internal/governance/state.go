@@ -1,7 +1,7 @@
 // Package governance decides which validators come next. Its [State] is part of each snapshot, proposals carry its signed
 // operations, and [State.ApplyCheckpoint] is a deterministic function of both (R12, R20). It does no I/O and reads no clock.
 //
-// A quorum of the seats admits a candidate. The candidate follows as an observer, and declares itself ready. The next
+// A quorum of the seats, or its council, admits a candidate. The candidate follows as an observer, and declares itself ready. The next
 // checkpoint without a pending configuration then schedules one. docs/formats/membership.md has the encodings.
 package governance
 
@@ -11,15 +11,6 @@ import (
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/membership"
 )
-
-// Seat is one operator's position in the current configuration. Its Address and OperatorKey can be newer than those of the configuration.
-type Seat struct {
-	membership.Validator
-	// Counter is the Operation.Counter of the seat's next operation.
-	Counter uint64
-	// LeavingSince is the checkpoint that has requested the removal of the seat, or 0.
-	LeavingSince uint64
-}
 
 // Candidate is an admitted validator that does not vote yet. If a Seat has its SeatID, it replaces the keys of that seat.
 type Candidate struct {
@@ -40,6 +31,7 @@ type State struct {
 	Retired []membership.Validator
 	// Motions holds the open motions, oldest first.
 	Motions    []Motion
+	Council    Council
 	NextSeatID membership.SeatID
 	NextPeerID membership.PeerID
 }
@@ -55,10 +47,11 @@ func NewState(network *genesis.Genesis) *State {
 	return s
 }
 
-// cloneState returns a State whose lists and their elements can be modified, except for the slices inside a Motion.
+// cloneState returns a State whose lists and their elements can be modified, except for the slices inside a Motion and Council.PassedAt.
 func (s *State) cloneState() *State {
 	clone := *s
 	clone.Seats, clone.Candidates, clone.Motions = slices.Clone(s.Seats), slices.Clone(s.Candidates), slices.Clone(s.Motions)
+	clone.Council.Members = slices.Clone(s.Council.Members)
 	return &clone
 }
 
@@ -78,14 +71,17 @@ func (s *State) ApplyCheckpoint(checkpoint Checkpoint) *State {
 			s = next
 		}
 	}
-	return s.dropExpired(checkpoint.Number).activatePending(checkpoint.Number).scheduleChange(checkpoint)
+	return s.executeDueMotions(checkpoint.Number).dropExpired(checkpoint.Number).activatePending(checkpoint.Number).scheduleChange(checkpoint)
 }
 
-// LifetimeEpochs is 30 days of 2 s epochs. It limits an operation, a motion, and a candidate that is not ready.
-const LifetimeEpochs = 30 * 43_200
+// EpochsPerDay assumes epochs of 2 s.
+const EpochsPerDay = 43_200
+
+// LifetimeEpochs limits an operation, a motion that has not passed, and a candidate that is not ready.
+const LifetimeEpochs = 30 * EpochsPerDay
 
 func (s *State) dropExpired(number uint64) *State {
-	isMotionExpired := func(motion Motion) bool { return motion.ProposedAt+LifetimeEpochs < number }
+	isMotionExpired := func(motion Motion) bool { return motion.EffectiveAt == 0 && motion.ProposedAt+LifetimeEpochs < number }
 	isCandidateExpired := func(candidate Candidate) bool {
 		return candidate.ReadySince == 0 && candidate.AdmittedAt+LifetimeEpochs < number
 	}

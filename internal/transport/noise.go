@@ -55,13 +55,15 @@ func (t *Transport) encodePrologue() []byte {
 
 // computeMAC authenticates a handshake packet with a key that only the two validators can derive,
 // so that a forged packet costs one HMAC and consumes no peer's handshake allowance.
+// The key depends on both peer IDs, so a peer that claims another's public key cannot relay its handshakes to that one.
 func (t *Transport) computeMAC(remote *peer, packet []byte) []byte {
 	remote.macKeyOnce.Do(func() {
 		secret, err := x25519.X25519(t.config.PrivateKey[:], t.config.Peers[remote.index].PublicKey[:])
 		if err != nil {
 			secret = []byte(rand.Text()) // a low-order public key: no handshake can succeed
 		}
-		key := sha256.Sum256(append(t.encodePrologue(), secret...))
+		input := binary.BigEndian.AppendUint16(t.encodePrologue(), uint16(min(t.config.Self, remote.index)))
+		key := sha256.Sum256(append(binary.BigEndian.AppendUint16(input, uint16(max(t.config.Self, remote.index))), secret...))
 		remote.macKey = key[:]
 	})
 	mac := hmac.New(sha256.New, remote.macKey)

@@ -151,6 +151,15 @@ func TestOldSessionRequestsNewKeys(t *testing.T) {
 	}
 }
 
+func TestHandshakeForAPeerWithTheSamePublicKeyIsRejected(t *testing.T) {
+	first, second := createOfflineTransport(0, 3), createOfflineTransport(1, 3)
+	first.config.Peers[2].PublicKey = first.config.Peers[1].PublicKey
+	own, err := first.createInitiation(&first.peers[2], packetInitiation)
+	if err != nil || second.authenticateHandshake(own.packet) != nil {
+		t.Fatalf("peer 1 accepts an initiation for peer 2 (error %v)", err)
+	}
+}
+
 // FuzzHandlePacket passes the input as a raw datagram and as the frames of an authenticated one.
 func FuzzHandlePacket(f *testing.F) {
 	first, second := createOfflineTransport(0, 2), createOfflineTransport(1, 2)

@@ -12,8 +12,14 @@ import (
 // NewSigner returns the signer with the Ed25519 key of seed.
 func NewSigner(seed [32]byte) governance.Signer { return keyring.New(seed, nil).Sign }
 
-// NewDescriptor returns the signed descriptor of the validator with seed.
-func NewDescriptor(network payment.NetworkID, seed [32]byte, address string) (descriptor governance.Descriptor) {
+// NewDescriptor returns the signed descriptor for the admission of the validator with seed.
+func NewDescriptor(network payment.NetworkID, seed [32]byte, address string) governance.Descriptor {
+	return NewReplacement(network, seed, address, governance.NewSeatID)
+}
+
+// NewReplacement returns the signed descriptor with which the validator with seed replaces the keys of a seat.
+func NewReplacement(network payment.NetworkID, seed [32]byte, address string, seatID membership.SeatID) (descriptor governance.Descriptor) {
+	descriptor.SeatID = seatID
 	_, descriptor.TransportKey = genesis.DeriveTransportKey(seed)
 	descriptor.PublicKey, descriptor.OperatorKey, descriptor.Address = keyring.DerivePublicKey(seed), keyring.DerivePublicKey(seed), address
 	descriptor.Signature = NewSigner(seed)(descriptor.ComputeDigest(network))
@@ -37,7 +43,7 @@ func (getSeed Operators) SignMotion(state *governance.State, content []byte) [][
 	if err != nil {
 		panic(err)
 	}
-	id := proposal.ComputeDigest(state.Current.NetworkID)
+	id := governance.ComputeMotionID(state.Current.NetworkID, proposal)
 	for len(operations) < state.Current.Parameters.Quorum {
 		operations = append(operations, getSeed.SignOperation(state, len(operations), governance.KindApprove, id[:]))
 	}

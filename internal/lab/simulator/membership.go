@@ -123,12 +123,12 @@ func (s *simulation) signStep(state *governance.State, step MembershipStep) (ope
 	addOperations := func(signed ...[]byte) {
 		operations, state = append(operations, signed...), state.ApplyCheckpoint(governance.Checkpoint{Number: s.changes.number, Operations: signed})
 	}
-	newDescriptor := func(offset int) governance.Descriptor {
-		return governancetest.NewDescriptor(s.genesis.NetworkID, s.seeds[int(state.NextPeerID)+offset], "simulated:1")
+	newDescriptor := func(offset int, seatID membership.SeatID) governance.Descriptor {
+		return governancetest.NewReplacement(s.genesis.NetworkID, s.seeds[int(state.NextPeerID)+offset], "simulated:1", seatID)
 	}
 	var descriptors []governance.Descriptor
 	for offset := range step.JoinCount {
-		descriptors = append(descriptors, newDescriptor(offset))
+		descriptors = append(descriptors, newDescriptor(offset, governance.NewSeatID))
 	}
 	if len(descriptors) > 0 {
 		addOperations(operators.SignMotion(state, governance.EncodeAdmission(descriptors))...)
@@ -137,7 +137,7 @@ func (s *simulation) signStep(state *governance.State, step MembershipStep) (ope
 	for position, seat := range oldest[:step.ReplaceCount+step.LeaveCount] {
 		kind, body := governance.KindLeave, []byte(nil)
 		if position < step.ReplaceCount {
-			kind, body = governance.KindReplaceKeys, new(newDescriptor(0)).AppendTo(nil)
+			kind, body = governance.KindReplaceKeys, new(newDescriptor(0, seat.SeatID)).AppendTo(nil)
 		}
 		addOperations(operators.SignOperation(state, state.Current.FindIndex(seat.PeerID), kind, body))
 	}
