@@ -81,14 +81,10 @@ func (s *scope) exportActions(actions *protocol.Actions) {
 		}
 	}
 	for index := range actions.Records {
-		if record := &actions.Records[index]; isScopedRecord(record.Kind) {
+		if record := &actions.Records[index]; record.Kind.IsScoped() {
 			record.Kind, record.Payload = wire.RecordScoped, append(append(wire.AppendUvarint(nil, number), byte(record.Kind)), record.Payload...)
 		}
 	}
-}
-
-func isScopedRecord(kind wire.RecordKind) bool {
-	return kind == wire.RecordReservation || kind == wire.RecordEarlierReply
 }
 
 // unwrapMessage returns the configuration number and the content of a scoped message, which must not be empty.
@@ -109,7 +105,7 @@ func (s *scope) importRecords(records []protocol.Record) (imported []protocol.Re
 			reader := wire.NewReader(record.Payload)
 			number, record.Kind, record.Payload = reader.ReadUvarint(), wire.RecordKind(reader.ReadUint8()), reader.ReadRemaining()
 		}
-		if !isScopedRecord(record.Kind) || number == s.members.Number {
+		if !record.Kind.IsScoped() || number == s.members.Number {
 			imported = append(imported, record)
 		}
 	}

@@ -99,6 +99,9 @@ const (
 	RecordScoped
 )
 
+// IsScoped reports whether a RecordScoped wraps the records of kind k after configuration 0 (R20). None of them is a vote.
+func (k RecordKind) IsScoped() bool { return k == RecordReservation || k == RecordEarlierReply }
+
 // Records of one checkpoint, which package checkpoint assigns.
 const (
 	RecordFirstCheckpoint RecordKind = 32

@@ -112,7 +112,7 @@ func (l *Log) readRecords() ([]protocol.Record, error) {
 
 // isVote is true for the records that are written only while their epoch is live.
 func isVote(record protocol.Record) bool {
-	return record.Kind != wire.RecordReservation && record.Kind != wire.RecordEarlierReply && record.Kind != wire.RecordStamp
+	return !record.Kind.IsScoped() && record.Kind != wire.RecordScoped && record.Kind != wire.RecordStamp
 }
 
 // Resume makes the records that Open returned durable and continues after them.

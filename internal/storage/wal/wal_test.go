@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
 )
 
 func createLog(t testing.TB, options Options) *Log {
@@ -41,6 +42,22 @@ func TestLogKeepsLiveRecordsBeyondItsSlotsAndShrinksLater(t *testing.T) {
 	if size := log.GetSize(); size > 2*slotCount*segmentBytes {
 		t.Fatalf("the log takes %d bytes after the drop, expected at most %d", size, 2*slotCount*segmentBytes)
 	}
+}
+
+// R13: no peer holds a later reservation than an intact disk, in any configuration (KB713).
+func TestFreezeDiscardsOnlyVotesBeyondTheOpenEpoch(t *testing.T) {
+	options := Options{FS: vfs.NewMem(), Directory: "/wal", SegmentBytes: 8 << 10}
+	log := createLog(t, options)
+	var records []protocol.Record
+	for _, kind := range []wire.RecordKind{wire.RecordConfidence, wire.RecordReservation, wire.RecordEarlierReply, wire.RecordStamp, wire.RecordScoped} {
+		records = append(records, protocol.Record{Epoch: 4, Kind: kind, Payload: []byte{0}})
+	}
+	records = append(records, protocol.Record{Epoch: 1, Kind: wire.RecordFreeze, Payload: []byte{}})
+	require.NoError(t, log.Append(records))
+	require.NoError(t, log.Sync(0))
+	_, contents, err := Open(options, 0)
+	require.NoError(t, err)
+	require.Equal(t, Contents{Records: records[1:]}, contents)
 }
 
 // BenchmarkSync measures one tick at peak load, 75 KB, on the disk of the temporary directory.
