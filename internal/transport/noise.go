@@ -62,8 +62,8 @@ func (t *Transport) computeMAC(remote *peer, packet []byte) []byte {
 		if err != nil {
 			secret = []byte(rand.Text()) // a low-order public key: no handshake can succeed
 		}
-		input := binary.BigEndian.AppendUint16(t.encodePrologue(), uint16(min(t.config.Self, remote.index)))
-		key := sha256.Sum256(append(binary.BigEndian.AppendUint16(input, uint16(max(t.config.Self, remote.index))), secret...))
+		input := binary.BigEndian.AppendUint16(t.encodePrologue(), min(t.config.Self, remote.index))
+		key := sha256.Sum256(append(binary.BigEndian.AppendUint16(input, max(t.config.Self, remote.index)), secret...))
 		remote.macKey = key[:]
 	})
 	mac := hmac.New(sha256.New, remote.macKey)
