@@ -26,6 +26,8 @@ type EligibleBatch struct {
 	IsEligible []bool // by entry index; nil if every entry is eligible
 	// ProvisionalIndexes ascend, and name the entries that are eligible only because the proposal lists them (R15).
 	ProvisionalIndexes []int
+	// UnconfirmedIndexes ascend, and name those of ProvisionalIndexes for which at most f reports have a vote.
+	UnconfirmedIndexes []int
 }
 
 // Tally is the result of the recount of a valid proposal.
@@ -100,6 +102,9 @@ func recountEntries(members *membership.Configuration, draft *Draft) (Tally, err
 			isEligible[index] = draft.isEligibleByCount(p, entryCount)
 			if !isEligible[index] && listed.hasIndex(index) {
 				isEligible[index], batch.ProvisionalIndexes = true, append(batch.ProvisionalIndexes, index)
+				if int(entryCount.votes) <= p.FaultyCount {
+					batch.UnconfirmedIndexes = append(batch.UnconfirmedIndexes, index)
+				}
 			}
 			if isEligible[index] {
 				eligibleCount++

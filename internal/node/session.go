@@ -187,7 +187,7 @@ func (s *session) newMachine(recovery *storage.Recovery, missingVoteEpoch uint64
 		Records:           recovery.Records,
 	}
 	if n.guard != nil {
-		configuration.FirstStampNumber = n.guard.GetFirstStampNumber()
+		configuration.HasRegister, configuration.FirstStampNumber = true, n.guard.GetFirstStampNumber()
 	}
 	_, _ = rand.Read(configuration.Seed[:]) // It never returns an error.
 	supervised := replica.SupervisorConfig{Config: configuration, GetKeyring: n.getKeyring, GetTiming: n.getTiming, SignOperation: keyring.New(n.Seed, nil).Sign}

@@ -99,6 +99,8 @@ type Config struct {
 	IsVouched bool
 	// HasLostVotes means that the operator has vouched for the disk although it can lack votes, also before an earlier start (R16).
 	HasLostVotes bool
+	// HasRegister means that a fencing register would have shown a rollback of the disk (R15, R19).
+	HasRegister bool
 	// MissingVoteEpoch is the last epoch in which the fencing register shows votes that the disk lacks, or 0. Unless it is 0, IsStale is set (R19).
 	MissingVoteEpoch uint64
 	// FirstStampNumber is the checkpoint before which the host registers no vote. It is at least MissingVoteEpoch, and 0 unless IsStale is set (R19).

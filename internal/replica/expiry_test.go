@@ -98,15 +98,58 @@ func TestFaultyLeaderChargesNoExpiredPaymentAfterAnOutage(t *testing.T) {
 	require.False(t, n.isChargedByFalseLock(int(n.replicas[0].header.Schedule.Leaders[0])), "the expired payment is final")
 }
 
+// R15: with registers, neither a leader nor any other liar charges it, and the checkpoints go on.
+func TestNoLiarChargesAnExpiredPaymentWithRegisters(t *testing.T) {
+	for offset := range 5 {
+		n := startSettledNetwork(t, 5)
+		n.hasRegisters = true
+		liar := (int(n.replicas[0].header.Schedule.Leaders[0]) + offset) % 5
+		require.False(t, n.isChargedByFalseLock(liar), "the expired payment is final by the lock of validator %d", liar)
+	}
+}
+
+// R15: f false locks leave the entry undetermined in a bare quorum, so the checkpoint waits for a further honest report.
+func TestFalseLocksInABareQuorumChargeNoExpiredPaymentWithRegisters(t *testing.T) {
+	n := startSettledNetwork(t, 20)
+	n.hasRegisters = true
+	p, expired := n.genesis.Parameters, n.createPayment(1, 10)
+	n.logConfidence(listRange(1, 1+p.FaultyCount), n.sealBatch(n.replicas[0], 4, 0, *expired), p.LockConfidence)
+	n.stopValidators()
+	n.restartWithOffsets(time.Hour, p.Quorum, 0, 0)
+	n.runFor(15 * time.Second)
+	require.False(t, n.replicas[0].tracker.IsSpent(expired), "the expired payment is final in a bare quorum")
+	for index := p.Quorum; index < p.Quorum+p.FaultyCount; index++ {
+		n.startValidator(index)
+	}
+	n.runCheckpointCount(0, 3)
+	require.False(t, n.replicas[0].tracker.IsSpent(expired), "the expired payment is final")
+}
+
+// R15: the least votes and locks that a decided entry has in a quorum confirm it.
+func TestPaymentDecidedBeforeAnOutageIsKeptWithRegisters(t *testing.T) {
+	n := startSettledNetwork(t, 10)
+	n.hasRegisters = true
+	p, spend := n.genesis.Parameters, n.createPayment(1, 10)
+	batch := n.sealBatch(n.replicas[0], 4, 0, *spend)
+	n.logConfidence(listRange(0, p.EligibleLocks-1), batch, p.LockConfidence)
+	n.logConfidence(listRange(p.EligibleLocks-1, p.FaultyCount+1), batch, 1)
+	n.stopValidators()
+	n.restartWithOffsets(time.Hour, p.Quorum, 0, 0)
+	n.requireSpender(listRange(0, p.Quorum), 5, spend)
+}
+
 // Only one validator keeps its disk, with a lock on a payment that can have been final on the lost ones.
 func TestRecoveryWithLostVotesKeepsAnExpiredLock(t *testing.T) {
-	n := startSettledNetwork(t, 5)
-	spend, survivor := n.createPayment(1, 10), (int(n.replicas[0].header.Schedule.Leaders[0])+1)%5
-	n.logConfidence([]int{survivor}, n.sealBatch(n.replicas[0], 4, 0, *spend), n.genesis.Parameters.LockConfidence)
-	n.stopValidators()
-	n.restartWithOffsets(time.Hour, 5, 0, 0)
-	n.vouchWithLostVotes(slices.Delete(listRange(0, 5), survivor, survivor+1))
-	n.requireSpender(listRange(0, 5), 5, spend)
+	for _, hasRegisters := range []bool{false, true} {
+		n := startSettledNetwork(t, 5)
+		n.hasRegisters = hasRegisters
+		spend, survivor := n.createPayment(1, 10), (int(n.replicas[0].header.Schedule.Leaders[0])+1)%5
+		n.logConfidence([]int{survivor}, n.sealBatch(n.replicas[0], 4, 0, *spend), n.genesis.Parameters.LockConfidence)
+		n.stopValidators()
+		n.restartWithOffsets(time.Hour, 5, 0, 0)
+		n.vouchWithLostVotes(slices.Delete(listRange(0, 5), survivor, survivor+1))
+		n.requireSpender(listRange(0, 5), 5, spend)
+	}
 }
 
 // Only the validators that stay down have decided the payment, and too few of the others have locked it to make it eligible.

@@ -125,6 +125,8 @@ type testNetwork struct {
 	tickCount     int // of all replicas
 	// hasLongReservations gives a small network the reservations of a sampled one.
 	hasLongReservations bool
+	// hasRegisters is Config.HasRegister of each later start.
+	hasRegisters bool
 	// blockedJobClasses have a worker that runs no job.
 	blockedJobClasses []protocol.JobClass
 	// clockOffsets holds the lead of validators' clocks. A change requires a start of the validator.
@@ -186,7 +188,7 @@ func (n *testNetwork) restoreReplica(index int, disk *testDisk, edits ...func(*C
 		Genesis: n.genesis, Membership: membership.NewHistory(n.genesis), Self: protocol.ValidatorIndex(index), Keyring: keyringtest.PlainKeyring(index), Ledger: state, Store: disk,
 		Timing: testTiming, MaxMessageBytes: 1400, Seed: [32]byte{n.startCount},
 		Certificate: disk.certificate, IsStale: disk.isStale, RecoveredNumber: disk.recoveredNumber, Records: disk.records,
-		Reservations: disk.reservations, HasStoppedCleanly: disk.hasStoppedCleanly, HasLostVotes: disk.hasLostVotes,
+		Reservations: disk.reservations, HasStoppedCleanly: disk.hasStoppedCleanly, HasLostVotes: disk.hasLostVotes, HasRegister: n.hasRegisters,
 	}
 	if n.hasLongReservations {
 		config.Membership.GetConfiguration(0).UsesLongReservations = true

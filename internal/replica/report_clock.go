@@ -26,12 +26,16 @@ func (r *Replica) buildTimedReport(now time.Time) checkpoint.Report {
 	return report
 }
 
+// hasExpired is false for a void, because that gives an expired payment its refusal.
+func hasExpired(entry *lane.Payment, nowMillis uint64) bool {
+	return lane.IsExpired(entry.ExpiresAt, nowMillis) && !entry.IsVoid()
+}
+
 // listExpiredEntries returns the indexes of the payments of batch that have expired by the network clock, and so get no vote (R11).
-// A void is not among them, because it gives such a payment its refusal.
 func (r *Replica) listExpiredEntries(batch *lane.Batch) (indexes []int) {
 	nowMillis := r.networkClock.ReadLatestMillis(r.now)
 	for index := range batch.Payments {
-		if entry := &batch.Payments[index]; lane.IsExpired(entry.ExpiresAt, nowMillis) && !entry.IsVoid() {
+		if hasExpired(&batch.Payments[index], nowMillis) {
 			indexes = append(indexes, index)
 		}
 	}

@@ -93,7 +93,8 @@ func (p *proposalReviewer) CheckProvisional(proposal *checkpoint.Proposal, seale
 	voids := r.voidGuard.NewVoidCheck(&r.members.Parameters, p.getAudit(proposal, sealed), locks.IsLocked)
 	for position, eligible := range proposal.Eligible {
 		for _, index := range eligible.ProvisionalIndexes {
-			if cause := p.findObjection(proposal.Hash, p.batches[position], index, locks, voids); cause != "" {
+			_, isUnconfirmed := slices.BinarySearch(eligible.UnconfirmedIndexes, index)
+			if cause := p.findObjection(proposal.Hash, p.batches[position], index, isUnconfirmed, locks, voids); cause != "" {
 				rejected = append(rejected, checkpoint.EntryKey{BatchHash: eligible.Hash, Index: index})
 				err = cmp.Or(err, fmt.Errorf("payment %s (lane %d, height %d, index %d) has too few locks to be eligible, and %s; the checkpoint needs the reports of more validators",
 					p.batches[position].Payments[index].ID, eligible.Lane, eligible.Height, index, cause))
@@ -104,10 +105,14 @@ func (p *proposalReviewer) CheckProvisional(proposal *checkpoint.Proposal, seale
 }
 
 // findObjection returns why R15 forbids a prepare vote for a provisional entry, or "".
-func (p *proposalReviewer) findObjection(proposalHash protocol.Hash, batch *lane.Batch, index int, locks snow.LockIndex, voids *finality.VoidCheck) string {
+func (p *proposalReviewer) findObjection(proposalHash protocol.Hash, batch *lane.Batch, index int, isUnconfirmed bool, locks snow.LockIndex, voids *finality.VoidCheck) string {
 	r, spend := p.replica, &batch.Payments[index]
 	if r.tracker.IsSpent(spend) {
 		return ""
+	}
+	// Without a register, one reported lock can be all that shows a final payment after undetected rollbacks.
+	if isUnconfirmed && r.config.HasRegister && !r.canLackVotes() && !locks.IsLocked(spend) && hasExpired(spend, r.networkClock.ReadLatestMillis(r.now)) {
+		return "it has expired without the votes of over a fifth of the validators"
 	}
 	// R8 shows that a rival which the proposal excludes is never decided.
 	if locks.IsRivalLocked(spend, p.audit.IsEligible) {
@@ -157,5 +162,10 @@ func (p *proposalReviewer) IsRecovering() bool {
 // A new lock on a credit would make its holder reject a void that a survivor holds as final (R15), and R16 would then block the checkpoint.
 // Validators with lost votes could also decide a rival of a survivor's final payment.
 func (r *Replica) omitsClaims() bool {
-	return r.recovery.GetPermissions().NeedsApprovals || (r.config.IsVouched && r.reviewer.IsRecovering()) || r.hasFundableOutageVoid()
+	return r.canLackVotes() || r.hasFundableOutageVoid()
+}
+
+// canLackVotes reports whether this validator votes in the live epochs only because its operator has vouched for it.
+func (r *Replica) canLackVotes() bool {
+	return r.recovery.GetPermissions().NeedsApprovals || (r.config.IsVouched && r.reviewer.IsRecovering())
 }

@@ -1,6 +1,6 @@
 # KB330: a false lock charges an expired payment after an outage
 
-**Found** by a model, while closing the same fault for votes ([clocks.md](../clocks.md)). **Open.**
+**Found** by a model, while closing the same fault for votes ([clocks.md](../clocks.md)). **Closed with fencing registers, and open without them,** where no rule can close it.
 
 **Cause.** The batches of the first two epochs after an outage, or three if the first was reported before it, have the checkpoint times from before the outage. A faulty batcher can pack a payment there that has expired since.
 It gets no honest vote, but a provisional entry needs none (R15). It becomes one in three ways:
@@ -39,6 +39,18 @@ S can do that, because statuses have no signatures: its disk in run 1 holds noth
 So the four have the same disks, clocks and messages in both runs, and any rule gives the same checkpoint. If that omits X, run 1 loses a final payment of a running survivor.
 If it has X, run 2 is KB330. If none forms, one liar stops the network in run 2. Only signed votes, or a [fencing register](../../docs/restarts.md#fencing) that excludes run 1, tell the runs apart.
 
-**A rule for networks without undetected rollbacks, not built.** A validator by whose clock a provisional entry has expired would accept it only if over f reports of the proposal vote for it, so that an honest validator had it in time.
-It excludes nothing that R8 keeps: the checkpoint waits for more reports instead. An entry without an honest vote is excludable once `exclude` honest validators report, and with fewer the quorum needs the liars anyway.
-The rule gives up run 1, so it needs a genesis that requires the register of every validator.
+## The rule for validators with a register
+
+A validator by whose clock a provisional entry has expired accepts it only if it has locked it, or over f reports of the proposal vote for it. It excludes nothing that R8 keeps: the checkpoint waits for more reports instead.
+
+*Wrong guess:* the rule gives up run 1, so it seemed to need a genesis that requires a register of every validator. It needs no agreement, because it only withholds a prepare vote.
+The four validators of run 1 have no register, or they would know that they are behind. So each validator applies the rule if it has one itself, and was not vouched for.
+
+| Network | Result |
+|---|---|
+| Honest validators with a register are in every quorum | KB330 is closed |
+| No registers | Unchanged |
+| Mixed, within the bound | A leader without a register can list the entry and fail its view. After two failed views, every other one retains no locks |
+| Mixed, after undetected rollbacks of over a fifth | A leader with a register that never locked the entry omits it. Earlier it retained a survivor's lock. That is KB1, and needs the payment to have expired too |
+
+Tests: the three `...WithRegisters` of `internal/replica/expiry_test.go`, and four mutations.
