@@ -137,10 +137,11 @@ func TestValidatorsJoinChangeKeysAndLeaveDuringPayments(t *testing.T) {
 	ctx, stopPayments := context.WithCancel(t.Context())
 	var payer sync.WaitGroup
 	defer func() { stopPayments(); payer.Wait() }()
+	genesisNetwork := *f.networkFixture // Each newcomer changes f.urls.
 	payer.Go(func() {
 		for ctx.Err() == nil {
 			body, _ := f.signPayment(0, newTestPayment(paymentCount.Load(), 1, 1))
-			if answer := f.postPayment(0, body, 30000); !answer.isFinal() {
+			if answer := genesisNetwork.postPayment(0, body, 30000); !answer.isFinal() {
 				t.Errorf("payment %d has the answer %+v", paymentCount.Load(), answer)
 				return
 			}
