@@ -1,11 +1,30 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { Attempt } from "../dist/attempt.js";
 import { OverloadMeter } from "../dist/overload.js";
 import { Ranking } from "../dist/ranking.js";
 
+/** Returns a function that advances the mocked time by stepMillis until its promise settles, and returns the value. */
+function mockClock(context, stepMillis) {
+  let nowMillis = 0;
+  context.mock.method(performance, "now", () => nowMillis);
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  return async (promise) => {
+    let isSettled = false;
+    const result = promise.finally(() => (isSettled = true));
+    while (!isSettled) {
+      nowMillis += stepMillis;
+      context.mock.timers.tick(stepMillis);
+      await new Promise(setImmediate);
+    }
+    return result;
+  };
+}
+
+const sleep = (delayMillis) => new Promise((resolve) => setTimeout(resolve, delayMillis));
+
+/** Each payment that starts before the first answer makes three requests, so the count depends on the clock. */
 async function countRequestsInOverload(getPayer) {
   const ranking = new Ranking(["a", "b", "c", "d"]);
   let requestCount = 0;
@@ -19,8 +38,9 @@ async function countRequestsInOverload(getPayer) {
   return requestCount;
 }
 
-test("an overload holds the retries of many payers, but not those of one", async () => {
-  const [manyCount, oneCount] = await Promise.all([countRequestsInOverload(String), countRequestsInOverload(() => "payer")]);
+test("an overload holds the retries of many payers, but not those of one", async (context) => {
+  const runClock = mockClock(context, 1);
+  const [manyCount, oneCount] = await runClock(Promise.all([countRequestsInOverload(String), countRequestsInOverload(() => "payer")]));
   assert.ok(manyCount < 140 && oneCount >= 200, `${manyCount} requests of many payers, and ${oneCount} of one`);
 });
 
@@ -65,14 +85,15 @@ test("a payment leaves a gateway after half of the hedge delay once an earlier r
 });
 
 for (const faultyCount of [1, 3]) {
-  test(`${faultyCount} leading gateways that answer 429 keep no payment from the others`, async () => {
+  test(`${faultyCount} leading gateways that answer 429 keep no payment from the others`, async (context) => {
+    const runClock = mockClock(context, 1);
     const ranking = new Ranking([..."01234567"]);
     const sendRequest = async (gateway) => {
       await sleep(gateway < faultyCount ? 1 : 50);
       return gateway < faultyCount ? { kind: "unavailable", detail: "HTTP 429", retryAfterMillis: 4000, isOverloaded: true } : { kind: "verified" };
     };
     const verdicts = Array.from({ length: 16 }, (_, index) => new Attempt({ ranking, payer: String(index), timeoutMillis: 2000, sendRequest }).awaitVerdict());
-    for (const { kind } of await Promise.all(verdicts)) assert.equal(kind, "verified");
+    for (const { kind } of await runClock(Promise.all(verdicts))) assert.equal(kind, "verified");
   });
 }
 
@@ -90,7 +111,8 @@ test("a gateway that has never answered holds retries only after a slow report o
 });
 
 for (const faults of [["503"], ["429", "429", "429", "silent", "silent"]]) {
-  test(`no payment waits for the Retry-After of the leading gateways ${faults}`, async () => {
+  test(`no payment waits for the Retry-After of the leading gateways ${faults}`, async (context) => {
+    const runClock = mockClock(context, 1);
     const ranking = new Ranking([..."01234567"]);
     const sendRequest = async (gateway, _, signal) => {
       if (faults[gateway] === "silent") return once(signal, "abort").then(() => ({ kind: "failed" }));
@@ -98,31 +120,24 @@ for (const faults of [["503"], ["429", "429", "429", "silent", "silent"]]) {
       return faults[gateway] ? { kind: "unavailable", retryAfterMillis: 4000, isOverloaded: faults[gateway] === "429" } : { kind: "verified" };
     };
     const verdicts = Array.from({ length: 40 }, (_, index) => new Attempt({ ranking, payer: String(index), timeoutMillis: 3900, sendRequest }).awaitVerdict());
-    for (const { kind } of await Promise.all(verdicts)) assert.equal(kind, "verified");
+    for (const { kind } of await runClock(Promise.all(verdicts))) assert.equal(kind, "verified");
   });
 }
 
 test("a blocked payment that is repeated leaves other payments their failover", async (context) => {
-  let nowMillis = 0;
-  context.mock.method(performance, "now", () => nowMillis);
-  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const runClock = mockClock(context, 50);
   const ranking = new Ranking(["a", "b", "c"]);
-  const runAttempt = async (paymentId, getAnswer) => {
+  const runAttempt = (paymentId, getAnswer) => {
     const sendRequest = (gateway, waitMillis) => {
       const [kind, delayMillis] = getAnswer(gateway, waitMillis);
-      return new Promise((resolve) => setTimeout(() => resolve({ kind }), delayMillis));
+      return sleep(delayMillis).then(() => ({ kind }));
     };
-    let verdict;
-    new Attempt({ ranking, payer: paymentId, paymentId, timeoutMillis: 10_000, sendRequest }).awaitVerdict().then((value) => (verdict = value));
-    while (!verdict) {
-      nowMillis += 50;
-      context.mock.timers.tick(50);
-      await new Promise(setImmediate);
-    }
+    return runClock(new Attempt({ ranking, payer: paymentId, paymentId, timeoutMillis: 10_000, sendRequest }).awaitVerdict());
   };
   for (let index = 0; index < 20; index++) await runAttempt(`${index}`, () => ["verified", 200]);
   for (let count = 0; count < 35; count++) await runAttempt("blocked", (_, waitMillis) => ["pending", waitMillis]);
-  const [pausedGateway, startMillis] = [ranking.gateways[0], nowMillis];
+  const [pausedGateway, startMillis] = [ranking.gateways[0], performance.now()];
   await runAttempt("valid", (gateway) => (gateway === pausedGateway ? ["failed", 4500] : ["verified", 200]));
-  assert.ok(nowMillis - startMillis < 1000, `the payment took ${nowMillis - startMillis} ms`);
+  const latencyMillis = performance.now() - startMillis;
+  assert.ok(latencyMillis < 1000, `the payment took ${latencyMillis} ms`);
 });
