@@ -10,10 +10,13 @@ Seats could only admit, leave and replace their keys, and 2,000 operators cannot
 | An unverified state could show a motion's ID with other content | The decoder computes the ID from the content | Storing the digest of the proposal |
 | A council could repeat a vetoed motion | A passed motion counts toward the seat limit, also after a veto | Counting only executed motions |
 
-## Open
+## KB840: a listed validator voided a motion
 
-**KB840.** An action is atomic, and a due motion that has become invalid is dropped. So one listed candidate voids a council's expulsion by becoming ready just before the notice ends.
-By reading, one listed newcomer voids an admission by signing a replacement for a faulty seat. The fix is to mark a scheduled candidate as leaving, and to skip a descriptor whose key is in use.
+An action was atomic, and a due motion that had become invalid was dropped. So a listed candidate voided a council's expulsion by becoming ready just before the notice ended, and a listed newcomer voided an admission by signing a replacement for a faulty seat.
+Skipping just those two errors would have left the next one, such as exhausted peer IDs. Now only the proposal is checked as a whole, and a motion that has passed applies each entry by itself.
+A scheduled configuration is irrevocable, so an expelled newcomer votes until the next change. A listed seat can still make one proposal fail by leaving first, which its proposer learns at once.
+
+## Open
 
 **No command exists.** The plan for `voltra validator`: `list` saves the state; each other command checks its operation against that state, and either submits it or writes it to a file on an offline machine; `submit` waits until `Progress.LastOperation` is its digest.
 

@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"fmt"
 
 	"voltra.dev/voltra/internal/membership"
@@ -60,52 +61,53 @@ func DecodeAction(content []byte) (*Action, error) {
 
 func (a *Action) countSeats() int { return len(a.Admitted) + len(a.Expelled) }
 
-// executeAction can leave s partly modified after an error.
+// executeAction applies each valid descriptor or seat ID of content, and returns the error of the first invalid one. Only a proposal fails
+// with that error. A motion that has passed ignores it, so that nobody whom it lists can change its effect on the others.
 func (s *State) executeAction(number uint64, content []byte) error {
 	action, err := DecodeAction(content)
 	switch {
 	case err != nil:
 		return err
-	case action.Kind == ActionAdmit:
-		return s.admitCandidates(number, action.Admitted)
-	case action.Kind == ActionExpel:
-		return s.expelSeats(number, action.Expelled)
-	default:
+	case action.Kind == ActionAppoint:
 		return s.appointCouncil(&action.Appointment)
 	}
+	for index := range action.Admitted {
+		if admitError := s.admitCandidate(number, &action.Admitted[index]); admitError != nil && err == nil {
+			err = fmt.Errorf("descriptor %d: %w", index, admitError)
+		}
+	}
+	for _, id := range action.Expelled {
+		err = cmp.Or(err, s.expelSeat(number, id))
+	}
+	return err
 }
 
-func (s *State) admitCandidates(number uint64, descriptors []Descriptor) error {
-	for index := range descriptors {
-		if descriptors[index].SeatID != NewSeatID {
-			return fmt.Errorf("descriptor %d replaces the keys of seat %d, expected one for a new seat", index, descriptors[index].SeatID)
-		}
-		if err := s.addCandidate(number, &descriptors[index], s.NextSeatID); err != nil {
-			return fmt.Errorf("descriptor %d: %w", index, err)
-		}
-		s.NextSeatID++
+func (s *State) admitCandidate(number uint64, descriptor *Descriptor) error {
+	if descriptor.SeatID != NewSeatID {
+		return fmt.Errorf("it replaces the keys of seat %d, expected one for a new seat", descriptor.SeatID)
 	}
+	if err := s.addCandidate(number, descriptor, s.NextSeatID); err != nil {
+		return err
+	}
+	s.NextSeatID++
 	return nil
 }
 
-// expelSeats skips a seat that has left, so that it cannot protect the others of the motion by leaving.
-func (s *State) expelSeats(number uint64, ids []membership.SeatID) error {
-	hasEffect := false
-	for _, id := range ids {
-		if id >= s.NextSeatID || s.Council.FindMember(id) != nil {
-			return fmt.Errorf("configuration %d has no seat %d", s.Current.Number, id)
-		}
-		seat := s.FindSeat(id)
-		if seat != nil && seat.LeavingSince == 0 {
-			seat.LeavingSince, hasEffect = number, true
-		}
-		hasEffect = hasEffect || seat == nil && s.findCandidateIndex(id) >= 0
-		if s.dropUnscheduledCandidate(id); seat == nil && s.findCandidateIndex(id) >= 0 {
-			return fmt.Errorf("seat %d begins in epoch %d, and cannot be expelled before", id, s.Pending.FirstEpoch)
-		}
+// expelSeat requests the removal of a seat, or drops the candidate for a new one. A scheduled candidate begins as a leaving seat, because Pending is irrevocable.
+func (s *State) expelSeat(number uint64, id membership.SeatID) error {
+	var leavingSince *uint64
+	switch seat, index := s.FindSeat(id), s.findCandidateIndex(id); {
+	case seat != nil:
+		leavingSince = &seat.LeavingSince
+	case index >= 0:
+		leavingSince = &s.Candidates[index].LeavingSince
+	default:
+		return fmt.Errorf("configuration %d has no seat %d", s.Current.Number, id)
 	}
-	if !hasEffect {
-		return fmt.Errorf("each of the seats %v is leaving or has left", ids)
+	if err := checkNotLeaving(id, *leavingSince); err != nil {
+		return err
 	}
+	*leavingSince = number
+	s.dropUnscheduledCandidate(id)
 	return nil
 }

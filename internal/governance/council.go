@@ -162,16 +162,16 @@ func (s *State) isVetoed(motion *Motion) bool {
 	return s.CountSeats(motion.Vetoes) > s.Current.Parameters.FaultyCount
 }
 
-// executeDueMotions closes the motions whose notice ends with checkpoint number. One has no effect if it has become invalid, or f has fallen below its vetoes.
+// executeDueMotions closes the motions whose notice ends with checkpoint number. One has no effect if f has fallen below its vetoes.
 func (s *State) executeDueMotions(number uint64) *State {
 	for _, motion := range s.Motions {
 		if motion.EffectiveAt == 0 || motion.EffectiveAt > number {
 			continue
 		}
-		s = s.cloneState()
-		s.closeMotion(motion.ID)
-		if next := s.cloneState(); !s.isVetoed(&motion) && next.executeAction(number, motion.Content) == nil {
-			s = next
+		if s = s.cloneState(); s.isVetoed(&motion) {
+			s.closeMotion(motion.ID)
+		} else {
+			s.executeMotion(number, motion)
 		}
 	}
 	return s

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/governance"
+	"voltra.dev/voltra/internal/governance/governancetest"
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/membership"
 )
@@ -146,4 +147,38 @@ func TestEncodedStateCannotPairAMotionIDWithOtherContent(t *testing.T) {
 	require.NoError(t, err)
 	_, err = decoded.FindMotion(id)
 	require.ErrorContains(t, err, "no open motion")
+}
+
+func TestListedCandidateCannotVoidAnExpulsion(t *testing.T) {
+	const candidate = thirdMember + 1
+	for readyDelay := range noticeEpochs + 1 {
+		c := newCouncilChain(t)
+		c.applyOperations(c.signAdmission(1)...)
+		c.passExpulsion(candidate, 9)
+		c.applyEmptyCheckpoints(readyDelay)
+		c.declareCandidatesReady()
+		c.applyEmptyCheckpoints(3 * noticeEpochs)
+		require.Nil(t, c.FindSeat(candidate), "ready after %d checkpoints", readyDelay)
+		require.Nil(t, c.FindSeat(9), "ready after %d checkpoints", readyDelay)
+		require.Empty(t, c.Candidates)
+	}
+}
+
+func TestListedNewcomerCannotVoidAnAdmission(t *testing.T) {
+	for _, approvers := range [][]membership.SeatID{{secondMember}, {0, 1, 2, 3, 4, 5, 6}} {
+		c := newCouncilChain(t)
+		faulty, honest := c.newDescriptor(0), c.newDescriptor(1)
+		admission := governance.EncodeAdmission([]governance.Descriptor{faulty, honest})
+		c.applyValid(c.signAs(firstMember, governance.KindPropose, admission))
+		id := c.Motions[0].ID[:]
+		c.applyValid(c.signAs(9, governance.KindReplaceKeys, new(governancetest.NewReplacement(c.Current.NetworkID, getSeed(c.NextPeerID), "host:2", 9)).AppendTo(nil)))
+		c.expectRejection(c.signAs(8, governance.KindPropose, admission), "descriptor 0: public_key")
+		for _, approver := range approvers {
+			c.applyValid(c.signAs(approver, governance.KindApprove, id))
+		}
+		c.applyEmptyCheckpoints(noticeEpochs)
+		require.Empty(t, c.Motions)
+		require.Len(t, c.Candidates, 2)
+		require.Equal(t, honest.PublicKey, c.Candidates[1].PublicKey)
+	}
 }

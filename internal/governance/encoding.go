@@ -24,7 +24,7 @@ func (s *State) Encode() []byte {
 		return wire.AppendUvarint(wire.AppendUvarint(appendProgress(seat.AppendTo(encoded), &seat.Progress), seat.LeavingSince), seat.BurstRestoredAt)
 	})
 	encoded = appendList(encoded, s.Candidates, func(candidate *Candidate, encoded []byte) []byte {
-		return wire.AppendUvarint(wire.AppendUvarint(candidate.AppendTo(encoded), candidate.AdmittedAt), candidate.ReadySince)
+		return wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(candidate.AppendTo(encoded), candidate.AdmittedAt), candidate.ReadySince), candidate.LeavingSince)
 	})
 	encoded = appendList(appendList(encoded, s.Retired, (*membership.Validator).AppendTo), s.Motions, appendMotion)
 	encoded = appendList(s.Council.appendTo(encoded), s.Council.Members, func(member *Operator, encoded []byte) []byte {
@@ -48,7 +48,7 @@ func DecodeState(network payment.NetworkID, encoded []byte) (*State, error) {
 		return Seat{Validator: membership.ReadValidator(reader), Progress: readProgress(reader), LeavingSince: reader.ReadUvarint(), BurstRestoredAt: reader.ReadUvarint()}
 	})
 	s.Candidates = readList(&reader, func(reader *wire.Reader) Candidate {
-		return Candidate{Validator: membership.ReadValidator(reader), AdmittedAt: reader.ReadUvarint(), ReadySince: reader.ReadUvarint()}
+		return Candidate{Validator: membership.ReadValidator(reader), AdmittedAt: reader.ReadUvarint(), ReadySince: reader.ReadUvarint(), LeavingSince: reader.ReadUvarint()}
 	})
 	s.Retired = readList(&reader, membership.ReadValidator)
 	s.Motions = readList(&reader, func(reader *wire.Reader) Motion { return readMotion(network, reader) })

@@ -79,9 +79,14 @@ func (s *State) addApproval(number uint64, motion *Motion, id membership.SeatID)
 	if motion.Approvals = append(slices.Clip(motion.Approvals), id); s.CountSeats(motion.Approvals) < s.Current.Parameters.Quorum {
 		return s.Council.startNotice(number, motion)
 	}
-	content := motion.Content
+	s.executeMotion(number, *motion)
+	return nil
+}
+
+// executeMotion closes a motion that has passed, and skips its entries that have become invalid since the proposal.
+func (s *State) executeMotion(number uint64, motion Motion) {
 	s.closeMotion(motion.ID)
-	return s.executeAction(number, content)
+	_ = s.executeAction(number, motion.Content)
 }
 
 // CountSeats returns how many of the present seats are among ids.

@@ -135,7 +135,8 @@ func (s *State) activatePending(number uint64) *State {
 	for _, validator := range next.Current.Validators {
 		seat, isKnown := previousSeats[validator.SeatID]
 		if !isKnown || seat.PeerID != validator.PeerID {
-			seat.Validator = s.FindCandidate(validator.PeerID).Validator
+			candidate := s.FindCandidate(validator.PeerID)
+			seat.Validator, seat.LeavingSince = candidate.Validator, max(seat.LeavingSince, candidate.LeavingSince)
 		}
 		next.Seats, isSeated[validator.PeerID] = append(next.Seats, seat), true
 	}

@@ -63,9 +63,9 @@ func checkOperatorKey(key [32]byte) error {
 	return nil
 }
 
-func (s *Seat) checkNotLeaving() error {
-	if s.LeavingSince != 0 {
-		return fmt.Errorf("seat %d is leaving since checkpoint %d", s.SeatID, s.LeavingSince)
+func checkNotLeaving(id membership.SeatID, leavingSince uint64) error {
+	if leavingSince != 0 {
+		return fmt.Errorf("seat %d is leaving since checkpoint %d", id, leavingSince)
 	}
 	return nil
 }
@@ -79,10 +79,7 @@ func (s *Seat) chargePeerChange(number uint64) error {
 }
 
 func (s *State) leaveSeat(number uint64, operation *Operation) error {
-	if err := s.FindSeat(operation.SeatID).checkNotLeaving(); err != nil {
-		return err
-	}
-	return s.expelSeats(number, []membership.SeatID{operation.SeatID})
+	return s.expelSeat(number, operation.SeatID)
 }
 
 func (s *State) setAddress(number uint64, operation *Operation) error {

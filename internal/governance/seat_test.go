@@ -95,5 +95,5 @@ func TestQuorumExpelsSeatsAndCandidates(t *testing.T) {
 	c.expectRejection(c.signAs(6, governance.KindReplaceKeys, new(governancetest.NewReplacement(c.Current.NetworkID, getSeed(9), "host:2", 6)).AppendTo(nil)), "is leaving")
 	c.completeChanges()
 	require.Nil(t, c.FindSeat(6))
-	c.expectRejection(c.signAs(0, governance.KindPropose, governance.EncodeExpulsion([]membership.SeatID{6})), "has left")
+	c.expectRejection(c.signAs(0, governance.KindPropose, governance.EncodeExpulsion([]membership.SeatID{6})), "has no seat 6")
 }

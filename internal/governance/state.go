@@ -17,6 +17,8 @@ type Candidate struct {
 	membership.Validator
 	// AdmittedAt is a checkpoint. ReadySince is that of its KindReady, or 0.
 	AdmittedAt, ReadySince uint64
+	// LeavingSince is the checkpoint that has expelled a newcomer of Pending, or 0.
+	LeavingSince uint64
 }
 
 // State is immutable. A validator of the genesis has an empty Address in it, because genesis files can differ in their addresses.
