@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -154,14 +155,13 @@ func (b *Benchmark) startValidators(ctx context.Context, executable, directory, 
 	if b.wallets, err = accountfile.Open(&genesis.Genesis{Accounts: testWallets}, "", "", nil); err != nil {
 		return nil, err
 	}
-	archiveIndex := int(scenario.ShuffleValidators(b.plan.Seed, b.plan.ValidatorCount)[b.plan.ValidatorCount-1])
 	options := devnet.Options{
 		Directory: directory, ValidatorCount: b.plan.ValidatorCount, WalletCount: b.plan.GenesisWalletCount, Logger: b.logger,
 		Genesis: genesis.Options{PeakRate: b.plan.PeakRate, LaneCount: b.plan.LaneCount},
 		EditConfig: func(index int, configuration *config.Config) {
 			labnode.EditConfig(configuration, b.plan.MaxDatagramBytes)
 			configuration.Fencing.Endpoints, configuration.Storage.DiskCapMiB = b.options.EtcdEndpoints, b.options.DiskCapMiB
-			if b.options.HasArchive && index == archiveIndex {
+			if b.isArchive(index) {
 				configuration.Storage.ArchiveDirectory = archiveName
 			}
 		},
@@ -227,9 +227,11 @@ func (b *Benchmark) measureLoad(ctx context.Context, network *devnet.Devnet, con
 	b.logger.Info("auditing", "payment_count", len(result.Payments))
 	honest := host.ListHonestTargets(faultPlan)
 	problems := waitForRecovery(ctx, network, honest)
-	accounts, err := result.Audit(ctx, load.AuditConfig{
-		Network: clientNetwork, Honest: honest, Limit: b.options.AuditLimit, ShouldReadAccounts: true,
-	})
+	auditConfig := load.AuditConfig{Network: clientNetwork, Honest: honest, Limit: b.options.AuditLimit, ShouldReadAccounts: true}
+	if position := slices.IndexFunc(honest, func(target monitor.Target) bool { return b.isArchive(target.Index) }); position >= 0 {
+		auditConfig.ArchiveURL = honest[position].APIURL
+	}
+	accounts, err := result.Audit(ctx, auditConfig)
 	if err != nil {
 		problems = append(problems, err.Error())
 	}
@@ -279,4 +281,8 @@ func waitForRecovery(ctx context.Context, network *devnet.Devnet, honest []monit
 		return []string{err.Error()}
 	}
 	return nil
+}
+
+func (b *Benchmark) isArchive(index int) bool {
+	return b.options.HasArchive && index == int(scenario.ShuffleValidators(b.plan.Seed, b.plan.ValidatorCount)[b.plan.ValidatorCount-1])
 }

@@ -41,6 +41,8 @@ type AuditConfig struct {
 	Network *client.Network
 	// Honest lists the validators that can be asked.
 	Honest []monitor.Target
+	// ArchiveURL, if not empty, is the API of an honest archive, which must have every final payment that the validators lack.
+	ArchiveURL string
 	// Limit is the number of ordinary final payments to look up. All other payments are looked up too.
 	Limit int
 	// ShouldReadAccounts requires that the result holds every payment since the genesis.
@@ -52,6 +54,8 @@ type auditor struct {
 	httpClient *http.Client
 	signer     *workload.Signer
 	targets    []monitor.Target
+	// getLastUnindexedEpoch caches findLastUnindexedEpoch.
+	getLastUnindexedEpoch func() (uint64, error)
 
 	failureCount atomic.Int64
 	firstFailure atomic.Pointer[error]
@@ -67,6 +71,7 @@ func (r *Result) Audit(ctx context.Context, config AuditConfig) ([]history.Accou
 	if err := a.chooseTargets(ctx, history.FindLastEpoch(r.Payments)); err != nil {
 		return nil, err
 	}
+	a.getLastUnindexedEpoch = sync.OnceValues(func() (uint64, error) { return a.findLastUnindexedEpoch(ctx) })
 	receiptStride := len(r.Payments)/maxReceiptCount + 1
 	lookupShare := float64(config.Limit) / float64(len(r.Payments))
 	a.runInParallel(ctx, len(r.Payments), func(index int) error {
@@ -162,8 +167,8 @@ func (a *auditor) auditPayment(ctx context.Context, record *history.Payment, id 
 				return nil
 			}
 		}
-		if isFound, err = a.fetchFromAny(ctx, first+1, len(a.targets), path, &response); !isFound {
-			return a.handleMissing(ctx, record, err)
+		if isFound, err = a.fetchRetained(ctx, record, len(a.targets), path, &response); !isFound {
+			return err
 		}
 	}
 	if response.Status == payment.StatusPending {
@@ -177,31 +182,14 @@ func (a *auditor) auditPayment(ctx context.Context, record *history.Payment, id 
 		return nil
 	}
 	var receipt payment.Receipt
-	if isFound, err = a.fetchFromAny(ctx, first, maxAskedCount, path+"/receipt", &receipt); !isFound {
-		return a.handleMissing(ctx, record, err)
+	if isFound, err = a.fetchRetained(ctx, record, maxAskedCount, path+"/receipt", &receipt); !isFound {
+		return err
 	}
 	if _, err := a.Network.VerifyReceipt(new(a.signer.BuildPayment(record.Item)), &receipt, client.ExpectAnySale()); err != nil {
 		return fmt.Errorf("receipt of payment %s: %w", id, err)
 	}
 	record.Audit, record.AppliedEpoch = history.AuditFinal, uint32(receipt.Epoch)
 	return nil
-}
-
-// handleMissing judges a final payment, or its receipt, that the validators lack. That is a violation
-// unless they have pruned the checkpoints that can have applied it.
-func (a *auditor) handleMissing(ctx context.Context, record *history.Payment, fetchErr error) error {
-	if fetchErr != nil {
-		return fetchErr
-	}
-	const maxRetryEpochs = 4
-	path := fmt.Sprintf("/v1/checkpoints/%d", max(record.Epoch, maxRetryEpochs+1)-maxRetryEpochs)
-	isRetained, err := a.fetchFromAny(ctx, int(record.Index)%len(a.targets), maxAskedCount, path, new(payment.Checkpoint))
-	if isRetained {
-		if record.AppliedEpoch = history.NotInSnapshot; record.Audit == history.AuditNone {
-			record.Audit = history.AuditNotFinal
-		}
-	}
-	return err
 }
 
 func convertStatus(status payment.Status) history.Audit {
