@@ -35,11 +35,14 @@ func (e *RefusedError) Error() string {
 // CodeConfirmationRequired is the Code of a DeclinedError that WalletConfig.ConfirmUnpaid can prevent.
 const CodeConfirmationRequired = "confirmation_required"
 
+// CodeSubmissionUnconfirmed is the Code of a DeclinedError that WalletConfig.ConfirmSubmitted can prevent.
+const CodeSubmissionUnconfirmed = "submission_unconfirmed"
+
 // DeclinedError means that a Wallet signed no payment, because it could not have become final or could have paid a request twice.
 // Nothing can be charged. A gateway's decline of a signed payment is never returned as an error.
 type DeclinedError struct {
 	PaymentID payment.ID // always zero
-	Code      string     // insufficient_funds, earlier_payment_pending or CodeConfirmationRequired
+	Code      string     // insufficient_funds, earlier_payment_pending, CodeConfirmationRequired or CodeSubmissionUnconfirmed
 	Detail    string
 }
 

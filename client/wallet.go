@@ -47,6 +47,9 @@ type WalletConfig struct {
 	// ConfirmUnpaid, if not nil, is called before the wallet signs a request that has a reference and no LastEpoch, if another
 	// wallet file can have paid it. It returns true if the request is unpaid. Otherwise the purchase is declined with CodeConfirmationRequired.
 	ConfirmUnpaid func(payment.Request) bool
+	// ConfirmSubmitted, if not nil, is called if Sign can neither cancel earlier payments from Sign nor learn their outcomes, as without
+	// a connection. It returns true if their shops have accepted them all. Otherwise the purchase is declined with CodeSubmissionUnconfirmed.
+	ConfirmSubmitted func(earlier []payment.Signed) bool
 	// OnSettle, if not nil, receives the outcomes of payments that the wallet resubmitted or cancelled on its own.
 	// Calls can be concurrent, and must not call Close.
 	OnSettle func(Settlement)
@@ -138,7 +141,7 @@ func (w *Wallet) Send(ctx context.Context, request payment.Request) (payment.Sig
 // terminal can. The wallet never submits it unless Send gets the same request or Resume is called.
 //
 // Unless WalletConfig.KeepSigned is set, it cancels the payments that no shop has submitted. A payment with a LastEpoch
-// needs no connection for that: it replaces them when it becomes final. One without follows them if there is no connection.
+// needs no connection for that: it replaces them when it becomes final. Any that it cannot end need WalletConfig.ConfirmSubmitted.
 // For a paid request, Sign returns the first payment, as FindPaid shows. For one that it cannot sign
 // again, it returns a *RefusedError or an *OutcomeUnknownError.
 func (w *Wallet) Sign(ctx context.Context, request payment.Request) (payment.Signed, error) {
@@ -171,6 +174,10 @@ func (w *Wallet) runPurchase(ctx context.Context, purchase walletstate.StartPurc
 	})
 	if reply.Failure == walletstate.FailureUnconfirmed && w.config.ConfirmUnpaid != nil && w.config.ConfirmUnpaid(request) {
 		purchase.IsConfirmedUnpaid = true
+		return w.runPurchase(ctx, purchase)
+	}
+	if reply.Failure == walletstate.FailureSubmissionUnconfirmed && w.config.ConfirmSubmitted != nil && w.config.ConfirmSubmitted(reply.Uncancelled) {
+		purchase.IsConfirmedSubmitted = true
 		return w.runPurchase(ctx, purchase)
 	}
 	return reply, settlements, err

@@ -77,6 +77,10 @@ func (w *Wallet) describeFailure(ctx context.Context, reply *walletstate.Reply) 
 		return &DeclinedError{Code: codeEarlierPending, Detail: "an earlier payment has no verified outcome yet, and the request has no last_epoch" + checks.describeClock()}
 	case walletstate.FailureUnconfirmed:
 		return &DeclinedError{Code: CodeConfirmationRequired, Detail: "the account can have payments that this wallet file lacks, and the request has no last_epoch, so the ledger would not detect a second payment of it"}
+	case walletstate.FailureSubmissionUnconfirmed:
+		newest := &reply.Uncancelled[len(reply.Uncancelled)-1]
+		return &DeclinedError{Code: CodeSubmissionUnconfirmed, Detail: fmt.Sprintf("earlier payments for shops have no verified outcome, and a new payment would not cancel them: %d in all, the last one of %s to %s",
+			len(reply.Uncancelled), payment.FormatAmount(newest.Amount), newest.Payee)}
 	case walletstate.FailureOutcomeUnknown:
 		return &OutcomeUnknownError{PaymentID: w.computeID(signed), Cause: errors.New("it has expired or is being cancelled, and its refusal is not verified yet")}
 	case walletstate.FailureDistantLastEpoch:

@@ -26,9 +26,10 @@ var errWalletFile = errors.New("wallet file")
 // walletFlags selects a key and its wallet file.
 type walletFlags struct {
 	clientFlags
-	keyPath, walletPath           string
-	keepSigned, isConfirmedUnpaid bool
-	requiresFile                  bool // a new file would report success for payments that it does not hold
+	keyPath, walletPath                     string
+	keepSigned                              bool
+	isConfirmedUnpaid, isConfirmedSubmitted bool
+	requiresFile                            bool // a new file would report success for payments that it does not hold
 }
 
 func (f *walletFlags) addFlags(command *cobra.Command) {
@@ -58,6 +59,7 @@ func (f *walletFlags) runWallet(command *cobra.Command, run func(clientSession, 
 		wallet, err := client.OpenWallet(client.WalletConfig{
 			Client: session.Client, Key: payment.NewKey(seed), KeepSigned: f.keepSigned,
 			Path: path, ConfirmUnpaid: func(payment.Request) bool { return f.isConfirmedUnpaid },
+			ConfirmSubmitted: func([]payment.Signed) bool { return f.isConfirmedSubmitted },
 			OnSettle: func(settlement client.Settlement) {
 				command.PrintErrf("earlier payment %s (%s) is %s\n", settlement.Result.PaymentID, describePayment(&settlement.Payment.Payment), settlement.Result.Status)
 			},
@@ -123,6 +125,8 @@ func (f *payerFlags) runPayer(command *cobra.Command, arguments []string, run fu
 		err := run(session, wallet, request)
 		if declined, isDeclined := errors.AsType[*client.DeclinedError](err); isDeclined && declined.Code == client.CodeConfirmationRequired {
 			return addExitCode(fmt.Errorf("%w; if the request is unpaid, repeat the command with --confirm-unpaid", declined))
+		} else if isDeclined && declined.Code == client.CodeSubmissionUnconfirmed {
+			return addExitCode(fmt.Errorf("%w; if their shops have accepted those in 'voltra wallet list', repeat the command with --confirm-submitted", declined))
 		}
 		return err
 	})
@@ -195,7 +199,7 @@ func newPaymentSignCommand() *cobra.Command {
 		Short: "Sign and record a payment, and print it for the shop to submit",
 		Long: "Sign and record a payment, and print it for the shop to submit. Earlier payments that no shop has\n" +
 			"submitted are cancelled, unless --keep-signed is set. Without a connection, the payment of a request\n" +
-			"with last_epoch cancels them when it becomes final, and any other one becomes final after them.",
+			"with last_epoch cancels them when it becomes final, and any other one needs --confirm-submitted.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runPayer(command, arguments, func(session clientSession, wallet *client.Wallet, request payment.Request) error {
@@ -216,6 +220,7 @@ func newPaymentSignCommand() *cobra.Command {
 		},
 	}
 	flags.addFlags(command)
+	command.Flags().BoolVar(&flags.isConfirmedSubmitted, "confirm-submitted", false, "state that their shops have accepted the earlier payments from 'payment sign'; needed after the decline "+client.CodeSubmissionUnconfirmed)
 	return command
 }
 

@@ -2,10 +2,7 @@ package walletstate
 
 // An account read has no proof, so it only tells whether to ask for a certified account.
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// queryTimeout limits a task that only asks for existing evidence or claims.
@@ -67,7 +64,7 @@ func (m *Machine) isEmpty() bool { return m.counters == Counters{} && len(m.unre
 func (p *purchase) proveDoubtfulSequence(m *Machine) {
 	read := m.account.latestRead
 	sequence, _ := m.findFreeSequence()
-	if p.reliesOnFile() && read.NextSequence > m.counters.SpentCount && slices.ContainsFunc(m.unresolved, m.isKeptRanged) {
+	if p.passesClaimedSpend(m) {
 		sequence = m.counters.SpentCount
 	}
 	if read.NextSequence <= sequence && !m.counters.mayBeTooLow() && (read.IsAgreed || read.HasClaim && !m.isEmpty()) {

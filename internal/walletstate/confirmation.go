@@ -46,3 +46,13 @@ func (m *Machine) isUnanswered(open *entry) bool {
 func (m *Machine) isKeptRanged(open *entry) bool {
 	return m.isKept(open) && open.Signed.IsRanged() && !open.IsPremature
 }
+
+// passesClaimedSpend reports whether a payment for a shop would follow a coin that only the account read shows as spent.
+// Another file can have spent it on this request. Send passes such a coin only through the pipeline.
+func (p *purchase) passesClaimedSpend(m *Machine) bool {
+	if !p.IsHandOver || !p.reliesOnFile() || m.account.latestRead.NextSequence <= m.counters.SpentCount {
+		return false
+	}
+	sequence, _ := m.findFreeSequence()
+	return sequence > m.counters.SpentCount
+}

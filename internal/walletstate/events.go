@@ -19,7 +19,9 @@ type StartPurchase struct {
 	IsHandOver bool
 	// IsConfirmedUnpaid is the caller's statement that no other wallet file has paid the request.
 	IsConfirmedUnpaid bool
-	Nonce             uint16 // random
+	// IsConfirmedSubmitted is the caller's statement that their shops have submitted the payments of Reply.Uncancelled.
+	IsConfirmedSubmitted bool
+	Nonce                uint16 // random
 	// Indexed is the record of the request that has left the Machine through DropSettled, or nil.
 	Indexed *Record
 }
@@ -144,6 +146,8 @@ type Reply struct {
 	Record Record
 	// IsRepeat means that the purchase has found its request paid, or in a concurrent purchase.
 	IsRepeat bool
+	// Uncancelled holds the earlier payments of FailureSubmissionUnconfirmed.
+	Uncancelled []payment.Signed
 	// PaymentID is the subject of FailureNotPending, and ExpiresAt that of FailureRequestExpired.
 	PaymentID payment.ID
 	ExpiresAt uint64
@@ -161,12 +165,13 @@ const (
 	FailureUnfunded
 	FailureSequenceUnknown // The file is empty, and no gateway has reported the account.
 	FailureWrongNetwork
-	FailureEarlierKept        // An earlier payment is kept for a shop that has not submitted it, or is suspended.
-	FailureEarlierUncancelled // The cancellation of an earlier payment has no outcome.
-	FailureEarlierUnknown     // An earlier payment has no outcome, so another file can have spent its coin on this request.
-	FailureUnconfirmed        // The purchase needs StartPurchase.IsConfirmedUnpaid.
-	FailureOutcomeUnknown     // The payment of the request is unusable for a shop, and not verified as refused.
-	FailureDistantLastEpoch   // No certified checkpoint shows that a void could cancel the payment.
+	FailureEarlierKept           // An earlier payment is kept for a shop that has not submitted it, or is suspended.
+	FailureEarlierUncancelled    // The cancellation of an earlier payment has no outcome.
+	FailureEarlierUnknown        // An earlier payment has no outcome, so another file can have spent its coin on this request.
+	FailureUnconfirmed           // The purchase needs StartPurchase.IsConfirmedUnpaid.
+	FailureSubmissionUnconfirmed // The purchase needs StartPurchase.IsConfirmedSubmitted.
+	FailureOutcomeUnknown        // The payment of the request is unusable for a shop, and not verified as refused.
+	FailureDistantLastEpoch      // No certified checkpoint shows that a void could cancel the payment.
 	FailureFull
 	FailureNotPending
 	FailureStillPayable

@@ -65,7 +65,11 @@ func (p *purchase) getLastEpoch() uint64 {
 
 // lacksCheckpoint reports whether Sign must fail after proveCancellable. It needs a current proof, so no purchase depends on an account read.
 func (p *purchase) lacksCheckpoint(m *Machine) bool {
-	return p.needsCheckpoint(m) && m.account.currentProofCount > p.initialProofCount
+	return p.needsCheckpoint(m) && p.hasCurrentProof(m)
+}
+
+func (p *purchase) hasCurrentProof(m *Machine) bool {
+	return m.account.currentProofCount > p.initialProofCount
 }
 
 func (p *purchase) proveCancellable(m *Machine) {

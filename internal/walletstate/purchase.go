@@ -168,6 +168,7 @@ func (p *purchase) awaitOutcome(m *Machine, isInterrupted bool) (reply Reply, is
 func (p *purchase) signNewPayment(m *Machine) Reply {
 	sequence, _ := m.findFreeSequence()
 	reservedCount := sequence - max(m.counters.SpentCount, m.counters.AssumedCount)
+	uncancelled := p.listUncancelled(m)
 	switch {
 	case isExpired(m.now, p.Request.ExpiresAt):
 		return Reply{IsDone: true, Failure: FailureRequestExpired, ExpiresAt: p.Request.ExpiresAt}
@@ -180,8 +181,10 @@ func (p *purchase) signNewPayment(m *Machine) Reply {
 	case p.reliesOnFile() && p.isOnline && !p.hasRepeatedStages && (m.hasUncheckedSpend(m.wasIgnored) || m.hasUncheckedSpend(m.isUnanswered)):
 		p.stage, p.hasRepeatedStages = stageStart, true // The account proof has followed startEarlierTasks.
 		return p.advance(m, false)
-	case p.reliesOnFile() && p.isOnline && m.hasUncheckedSpend(m.isUnanswered):
+	case p.reliesOnFile() && p.isOnline && m.hasUncheckedSpend(m.isUnanswered), p.passesClaimedSpend(m) && !p.hasCurrentProof(m):
 		return Reply{IsDone: true, Failure: FailureEarlierUnknown}
+	case len(uncancelled) > 0:
+		return m.awaitCancellations(uncancelled)
 	case reservedCount >= MaxPendingCount:
 		return Reply{IsDone: true, Failure: FailureFull}
 	case !m.pipeline.isOpen && p.reliesOnFile() && (reservedCount > 0 && !p.IsHandOver || m.isVerifyingSpends()):
