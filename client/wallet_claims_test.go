@@ -17,7 +17,7 @@ func TestClaimedSequenceNumberDiscardsNoPayment(t *testing.T) {
 // KB266
 func TestExpiredCoinsHideNoSecondFile(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		wallet, paid := f.openUsedWallet(t, serveBadGateway), f.signPayment(2, 350)
+		wallet, paid := confirmSubmissions(f.openUsedWallet(t, serveBadGateway)), f.signPayment(2, 350)
 		for index := range byte(4) {
 			requireSign(t, wallet, newRequest(1, 10+index), 1+uint64(index))
 		}

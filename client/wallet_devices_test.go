@@ -17,6 +17,14 @@ import (
 
 func confirmAnyRequest(payment.Request) bool { return true }
 
+func confirmAnySubmission([]payment.Signed) bool { return true }
+
+// confirmSubmissions makes wallet state that the shops have submitted its earlier payments.
+func confirmSubmissions(wallet *Wallet) *Wallet {
+	wallet.config.ConfirmSubmitted = confirmAnySubmission
+	return wallet
+}
+
 func newRangedRequest(amount uint64, reference byte) payment.Request {
 	request := newRequest(amount, reference)
 	request.ExpiresAt, request.LastEpoch = uint64(time.Now().Add(5*time.Minute).Unix()), fakeEpoch+200
@@ -226,7 +234,7 @@ func TestClaimedSequenceNumberSelectsNoCoin(t *testing.T) {
 				wallet := f.openWallet(t, getWalletPath(t), []http.HandlerFunc{f.forgeSequence(forged), f.serveHonestly, f.forgeSequence(forged)}[:gatewayCount]...)
 				requireSend(t, wallet, newRequest(350, 1), "final", 0)
 				requireSign(t, wallet, newRequest(1, 2), 1)
-				requireSign(t, f.reopenWallet(t, wallet, serveBadGateway), newRequest(1, 3), 2)
+				requireSign(t, confirmSubmissions(f.reopenWallet(t, wallet, serveBadGateway)), newRequest(1, 3), 2)
 				require.Len(t, f.applied, 1)
 			})
 		}
@@ -310,17 +318,6 @@ func TestForgottenSaleHidesNoExactPaymentOfAnotherFile(t *testing.T) {
 		time.Sleep(time.Hour)
 		_, _, _ = f.reopenWallet(t, wallet, f.forgetSpentCoins()).Send(t.Context(), newRequest(350, 2))
 		f.requireDebit(t, 350)
-	})
-}
-
-func TestOfflineExactPaymentDoesNotWaitBehindAnAbandonedSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB10", "outcome is unknown .*expected final") {
-		return
-	}
-	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		wallet := f.openUsedWallet(t, serveBadGateway)
-		requireSign(t, wallet, newLastingRequest(8000, 1), 1)
-		requireSubmit(t, f.newClient(t, f.serveHonestly), requireValue(wallet.Sign(t.Context(), newLastingRequest(350, 2))), "final")
 	})
 }
 

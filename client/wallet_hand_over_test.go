@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -113,6 +115,61 @@ func TestFalseClaimAboutAKeptRangedSaleHidesNoPaymentOfAnotherFile(t *testing.T)
 		requireSend(t, other, request, "final", 1)
 		time.Sleep(10 * time.Second)
 		if second, err := wallet.Sign(t.Context(), request); err == nil {
+			f.applyPayment(&second)
+		}
+		f.requireDebit(t, 351)
+	})
+}
+
+// KB10
+func TestOfflineSignNeedsAConfirmationBehindASaleThatItCannotCancel(t *testing.T) {
+	type newSale = func(uint64, byte) payment.Request
+	for name, selected := range map[string]struct {
+		earlier          []newSale
+		next             newSale
+		uncancelledIndex int
+	}{
+		"exact behind exact":        {[]newSale{newLastingRequest}, newLastingRequest, 0},
+		"exact behind ranged":       {[]newSale{newRangedRequest}, newLastingRequest, 0},
+		"ranged behind two exact":   {slices.Repeat([]newSale{newLastingRequest}, 2), newRangedRequest, 1},
+		"ranged behind five ranged": {slices.Repeat([]newSale{newRangedRequest}, 5), newRangedRequest, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+				wallet := confirmSubmissions(f.openUsedWallet(t, serveBadGateway))
+				var earlier, named []payment.Signed
+				for index, newEarlier := range selected.earlier {
+					earlier = append(earlier, requireValue(wallet.Sign(t.Context(), newEarlier(8000, byte(1+index)))))
+				}
+				wallet.config.ConfirmSubmitted = func(payments []payment.Signed) bool { named = payments; return false }
+				_, err := wallet.Sign(t.Context(), selected.next(350, 9))
+				requireErrorText(t, err, CodeSubmissionUnconfirmed)
+				require.Equal(t, earlier[selected.uncancelledIndex:][:1], named)
+				require.Equal(t, earlier, wallet.ListPending())
+
+				wallet = f.reopenWallet(t, wallet, f.serveHonestly)
+				requireSubmit(t, wallet.config.Client, requireValue(wallet.Sign(t.Context(), selected.next(350, 9))), "final")
+				for _, signed := range earlier {
+					requireSubmit(t, wallet.config.Client, signed, "refused")
+				}
+			})
+		})
+	}
+}
+
+// KB9. The read shows the coin of the kept fare as spent, and the gateway gives neither its outcome nor an account proof.
+func TestUnprovenAccountHidesNoPaymentOfAnotherFile(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, request := f.openUsedWallet(t, routeRequests("/proof", serveNothing, routeRequests("/outcomes", serveNothing, f.serveHonestly))), newLastingRequest(350, 2)
+		setKeepSigned(wallet, true)
+		requireSign(t, wallet, newLastingRequest(50, 1), 1)
+		other := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		other.config.ConfirmUnpaid = confirmAnyRequest
+		requireSend(t, other, request, "final", 1)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		wallet.config.Client.config.Timeout = time.Minute
+		if second, err := wallet.Sign(ctx, request); err == nil {
 			f.applyPayment(&second)
 		}
 		f.requireDebit(t, 351)

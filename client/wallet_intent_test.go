@@ -232,7 +232,7 @@ func TestConcurrentOfflineSignsCancelNothing(t *testing.T) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
 		requireSign(t, wallet, newRequest(1, 1), 0)
 		time.Sleep(6 * time.Second)
-		wallet = f.reopenWallet(t, wallet, serveNothing)
+		wallet = confirmSubmissions(f.reopenWallet(t, wallet, serveNothing))
 		var group sync.WaitGroup
 		for index := range byte(16) {
 			group.Go(func() {

@@ -33,7 +33,7 @@ func TestWalletOpensVersion2(t *testing.T) {
 		// A crash can separate the migrations of the index and of the log.
 		require.NoError(t, os.WriteFile(path, requireValue(os.ReadFile("testdata/version2.wallet")), 0o600))
 		for round := range byte(2) {
-			wallet := f.openWallet(t, path, serveBadGateway)
+			wallet := confirmSubmissions(f.openWallet(t, path, serveBadGateway))
 			require.Len(t, wallet.ListPending(), 1+int(round))
 			for index := range byte(20) {
 				requireSend(t, wallet, newRequest(1, 1+index), "final", uint64(index))
@@ -97,7 +97,7 @@ func TestWalletFilesOfReleasesOpenWhole(t *testing.T) {
 				return payment.Request{Payee: payerKey.GetAddress(), Amount: amount, Reference: payment.Reference{reference}}
 			}
 			for round := range byte(3) {
-				wallet := requireValue(OpenWallet(config))
+				wallet := confirmSubmissions(requireValue(OpenWallet(config)))
 				require.Len(t, wallet.ListPending(), 1+int(round))
 				for reference, sequence := range map[byte]uint64{1: 0, 2: 1, 4: lastSequence - 1} {
 					requireSend(t, wallet, newSale(350, reference), "final", sequence)

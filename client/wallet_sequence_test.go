@@ -121,7 +121,7 @@ func TestOfflineSignUsesTheNextCoin(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 				wallet := runHistory(t, f, f.openWallet(t, getWalletPath(t), f.serveHonestly))
-				requireSign(t, f.reopenWallet(t, wallet, serveBadGateway), newRequest(1, 9), f.getAccount().NextSequence)
+				requireSign(t, confirmSubmissions(f.reopenWallet(t, wallet, serveBadGateway)), newRequest(1, 9), f.getAccount().NextSequence)
 			})
 		})
 	}
@@ -258,7 +258,7 @@ func TestCancelSpendsTheCoinOfAnExpiredPaymentBeforeItReturns(t *testing.T) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
 		expired := requireSign(t, wallet, newRequest(1, 1), 0)
 		time.Sleep(2 * DefaultLifetime)
-		wallet = f.reopenWallet(t, wallet, serveBadGateway)
+		wallet = confirmSubmissions(f.reopenWallet(t, wallet, serveBadGateway))
 		signed := requireSign(t, wallet, newRequest(1, 2), 1)
 		wallet = f.reopenWallet(t, wallet, delayRequests(50*time.Millisecond, f.serveHonestly))
 		requireValue(wallet.Cancel(t.Context(), expired.ComputeID(f.GetID())))

@@ -3,15 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/cli"
-	"voltra.dev/voltra/internal/qr"
 	"voltra.dev/voltra/payment"
 )
 
@@ -32,102 +29,6 @@ func computeExpiry(lifetime time.Duration) (uint64, error) {
 		return 0, cli.NewUsageError("--expires-in is %v, expected at least 1s", lifetime)
 	}
 	return uint64(time.Now().Add(lifetime).Unix()) + 1, nil
-}
-
-func newPaymentRequestCommand() *cobra.Command {
-	var sale saleFlags
-	var flags clientFlags
-	var isOffline bool
-	var lifetime time.Duration
-	var imagePath, secretPath string
-	command := &cobra.Command{
-		Use:   "request --payee ADDRESS --amount AMOUNT",
-		Short: "Print a payment request as a URI and a QR code",
-		Long: "Print a payment request as a URI and, if stdout is a terminal, as a QR code.\n" +
-			"The reference is random unless --reference sets it.\n\n" +
-			"With a network and its gateways, a request that expires within 6 minutes gets a last_epoch. The ledger\n" +
-			"then settles it once for each payer, and a wallet needs no sequence number for it.",
-		Example: "  voltra payment request --payee $(voltra key show shop.key) --amount 3.50 --png request.png",
-		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			request, err := sale.parseRequest()
-			if err != nil {
-				return err
-			}
-			if request.ExpiresAt, err = computeExpiry(lifetime); err != nil {
-				return err
-			}
-			if sale.reference != "" && secretPath != "" {
-				return cli.NewUsageError("--secret excludes --reference, because the reference is derived from the secret")
-			}
-			if !isOffline {
-				if request.LastEpoch, err = fetchLastEpoch(command, &flags, lifetime); err != nil {
-					return err
-				}
-			}
-			var secret payment.Secret
-			if sale.reference == "" {
-				request.Reference, secret = client.NewReference()
-			}
-			if secretPath != "" {
-				if err := createSecretFile(secretPath, secret, request); err != nil {
-					return err
-				}
-			}
-			return printRequest(command, request, imagePath)
-		},
-	}
-	sale.addFieldFlags(command)
-	flags.addFlags(command, 2*time.Second)
-	command.Flags().BoolVar(&isOffline, "offline", false, "ask no gateway, and omit last_epoch")
-	command.Flags().DurationVar(&lifetime, "expires-in", 5*time.Minute, "time until the request expires")
-	command.Flags().StringVar(&imagePath, "png", "", "also write the QR code to this new file")
-	command.Flags().StringVar(&secretPath, "secret", "", "write to this new file the secret with which 'payment cancel' needs no key")
-	return command
-}
-
-// fetchLastEpoch returns 0 if no network is configured or reachable, because a till must be able to make a request without a connection.
-func fetchLastEpoch(command *cobra.Command, flags *clientFlags, lifetime time.Duration) (lastEpoch uint64, err error) {
-	hasNetworkFlag := flags.genesisPath+flags.devnetDirectory != "" || len(flags.gateways) > 0
-	if !hasNetworkFlag && (flags.applyDefaults() != nil || flags.genesisPath == "" || len(flags.gateways) == 0) {
-		return 0, nil
-	}
-	err = flags.runSession(command, func(session clientSession) error {
-		if lastEpoch, err = session.ComputeLastEpoch(session.ctx, lifetime); err != nil {
-			command.PrintErrf("the request has no last_epoch: %v\n", err)
-		}
-		return nil
-	})
-	return lastEpoch, err
-}
-
-func printRequest(command *cobra.Command, request payment.Request, imagePath string) error {
-	uri := request.FormatURI()
-	code, err := qr.Encode(uri)
-	if err != nil {
-		return err
-	}
-	if imagePath != "" {
-		image, err := code.EncodePNG()
-		if err == nil {
-			err = createOutputFile(imagePath, image)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	text := uri
-	if output, isFile := command.OutOrStdout().(*os.File); isFile && term.IsTerminal(int(output.Fd())) {
-		text = code.FormatText(os.Getenv("NO_COLOR") == "") + uri
-	}
-	return cli.Print(command, struct {
-		URI       string            `json:"uri"`
-		Payee     payment.Address   `json:"payee"`
-		Amount    uint64            `json:"amount,string"`
-		Reference payment.Reference `json:"reference"`
-		ExpiresAt string            `json:"expires_at"`
-		LastEpoch uint64            `json:"last_epoch,omitempty,string"`
-	}{uri, request.Payee, request.Amount, request.Reference, payment.FormatTime(request.ExpiresAt), request.LastEpoch}, text)
 }
 
 func newPaymentSubmitCommand() *cobra.Command {

@@ -19,7 +19,7 @@ type StartPurchase struct {
 	IsHandOver bool
 	// IsConfirmedUnpaid is the caller's statement that no other wallet file has paid the request.
 	IsConfirmedUnpaid bool
-	// IsConfirmedSubmitted is the caller's statement that their shops have submitted the payments of Reply.Uncancelled.
+	// IsConfirmedSubmitted is the caller's statement that their shops have submitted the payments of Reply.Uncancelled. The call then asks no gateway.
 	IsConfirmedSubmitted bool
 	Nonce                uint16 // random
 	// Indexed is the record of the request that has left the Machine through DropSettled, or nil.

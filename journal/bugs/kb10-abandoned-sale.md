@@ -1,6 +1,26 @@
 # KB10: an abandoned sale stayed chargeable
 
-**Closed for requests with a last epoch,** whose payment replaces abandoned sales. An exact payment cannot do that: with the abandoned coin it is refused if that sale was submitted, and with the next one it waits if not. Test: `TestOfflinePurchaseReplacesAbandonedSales`. Expected failure: `TestOfflineExactPaymentDoesNotWaitBehindAnAbandonedSale`.
+**Closed for requests with a last epoch,** whose payment replaces abandoned sales. An exact payment cannot do that: with the abandoned coin it is refused if that sale was submitted, and with the next one it waits if not. Test: `TestOfflinePurchaseReplacesAbandonedSales`.
+
+## A confirmation for the other requests
+
+**Invariant: a shop gets a new payment only if every abandoned one has an outcome or gets one by that payment, or if the caller confirms its submission.** This covers an exact payment behind any abandoned one,
+and a ranged one behind more than it can replace. Test: `TestOfflineSignNeedsAConfirmationBehindASaleThatItCannotCancel`, in place of the expected failure.
+**Cost:** without `KeepSigned`, an offline exact purchase after any `Sign` asks the user. Seven tests of the next coin now pass that confirmation.
+
+| Rejected by argument | Reason |
+|---|---|
+| The payment carries the payer's void, if the request announces support | It is sound, but adds nothing: a till that can announce support and submit a void has a connection, and so can set `last_epoch`. Released tills would stay exposed. At a till that uploads later, the void would cancel the previous bus's fare |
+| The confirmation starts the purchase again | With a silent gateway it waited twice for the account read, and 9 of 16 concurrent calls timed out. The confirmed call asks no gateway |
+
+## What remains
+
+A signed payment is chargeable until a void reaches the validators. With a last epoch over 256 ahead, that is later than the next purchase. An offline wallet cannot detect such a request:
+it has no lower bound of the epoch, because epochs can stall. Declining or confirming would apply to every offline purchase, and the user cannot answer that question. An exact payment instead would lose R17,
+and a void that applies earlier would make the set of settled requests unbounded. Only a shop that forges its request gains, and it could as well have submitted the payment at once.
+The wallet reports the payment as pending, never as cancelled. Expected failures: `TestOfflineSaleWithADistantLastEpochIsNotCharged`, `TestDistantSaleWithASlowAccountProofIsNotCharged`.
+
+## Earlier designs
 
 The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).
 

@@ -1,6 +1,38 @@
 # KB9: a second wallet file pays a request again
 
-**Closed for requests with a last epoch,** which the ledger settles once for each payer. For the others, a confirmation replaces the search. What stays open: a file whose outcomes are forgotten, an offline signature and two files that send at the same moment rely on own payments without an outcome, and bounded state cannot remember a request for ever. Tests: `TestRangedRequestIsPaidOnceByAnyFile`, `TestExactRequestNeedsAConfirmationAfterASkippedCoin`. Expected failures: `TestForgottenSaleHidesNoExactPaymentOfAnotherFile`, `TestForgottenSaleHidesNoShortSaleOfAnotherFile`.
+**Closed for requests with a last epoch,** which the ledger settles once for each payer. For the others, a confirmation replaces the search. Tests: `TestRangedRequestIsPaidOnceByAnyFile`, `TestExactRequestNeedsAConfirmationAfterASkippedCoin`. Expected failures: `TestForgottenSaleHidesNoExactPaymentOfAnotherFile`, `TestForgottenSaleHidesNoShortSaleOfAnotherFile`.
+
+## Renewed requests
+
+**Invariant: a shop's SDK renews only a request that can no longer be paid, and of which no gateway proves a payment.** Tests: `TestPaidRequestIsNotRenewed`, `renewal.test.js`.
+Only the shop knows that a request is a renewal, so only renewals pay for the check, and one honest gateway suffices. The other options were compared by argument, and not built.
+
+| Option | Result |
+|---|---|
+| The ledger settles a non-zero reference without the expiry, while the first record is retained | **Unsound.** P1 with last epoch 300 is paid, and its record lasts until checkpoint 332. Its renewal P2 has last epoch 500. In epoch 320, P2 is attested as `duplicate`. The shop keeps P2 and submits it in epoch 340, where it applies. An irrevocable outcome is reversed, and the payer still pays twice |
+| The same if the two last epochs differ by at most W, with records retained W epochs longer | A renewal after W is paid twice, and W = 256 is 8.5 minutes. That already raises the set from 8.5 to 16.3 million records at peak load, of a limit of 16.8, and a day needs 27 GB. With today's records it is also unsound: P2 is refused at its last epoch, a later renewal P3 is paid, and P2 would then read as `duplicate` |
+| A gateway declines a payment that its index of sales has | As weak as the worst gateway: a client tries the next one after a decline, and a lying or restarted one forwards it |
+| Validators withhold votes from it | Safe, but it needs that index on the voting path for every payment, covers the same minutes, and leaves the payment without an outcome until its last epoch |
+| The wallet searches before each purchase | The design below. A file cannot know that a second one exists, so every purchase would wait for its slowest gateway |
+
+## A missing account proof
+
+**Invariant: `Sign` passes a coin that a gateway reports as spent only with a current account proof.** With a kept exact payment, no outcome and no proof, it signed the next coin, and the debit was 701 instead of 351.
+It now declines. `Send` already needs a verified spend. Test: `TestUnprovenAccountHidesNoPaymentOfAnotherFile`. Offline, the [confirmation of KB10](kb10-abandoned-sale.md) covers it.
+
+## What remains
+
+In each case the wallet has the same file and the same answers in two runs, and must pay in one of them.
+
+| Case | The other run |
+|---|---|
+| A zero reference | A second purchase of the same amount |
+| After 31 days | A new request, because an exact record of random references grows without a bound |
+| A renewal that the shop builds itself, or after its gateways have dropped the payment | A new sale. A shop that asks again with a new reference is paid twice under any rule |
+| A coin of an own payment that is kept, or is confirmed as submitted | The shop submits it. No proof helps, because the other file can spend that coin after the signature. `KeepSigned` and the confirmation are the caller's statements |
+| A coin of an own payment whose outcome is forgotten | The shop has submitted it. A confirmation was built, and made the only file confirm every fare ([KB540](../wallet-state-machine.md#findings-of-the-second-check)). A listed archive forgets no outcome |
+
+## Earlier designs
 
 The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).
 

@@ -14,6 +14,8 @@ import { NetworkCheck, queryReceipt } from "./query.js";
 import { MAX_RANGED_LIFETIME_SECONDS, computeLastEpoch } from "./ranged.js";
 import { Ranking } from "./ranking.js";
 import type { Receipt } from "./receipt.js";
+import { awaitRequestClosed, checkUnpaid } from "./renewal.js";
+import type { PaymentRequest } from "./request.js";
 import type { SaleStart } from "./sale_start.js";
 import { DEFAULT_TIMEOUT_MILLIS, type Result, Submission, type SubmissionContext, type SubmitOptions } from "./submission.js";
 import { Updater, fetchUpdates } from "./updates.js";
@@ -79,6 +81,19 @@ export class Client {
   async computeLastEpoch(lifetimeSeconds: number, options: WaitOptions = {}): Promise<number | undefined> {
     if (typeof lifetimeSeconds !== "number" || !(lifetimeSeconds >= 0)) throw new RangeError("lifetimeSeconds must be a number of at least 0");
     return lifetimeSeconds > MAX_RANGED_LIFETIME_SECONDS ? undefined : computeLastEpoch((await this.getLatestCheckpoint(options)).number, lifetimeSeconds);
+  }
+
+  /**
+   * Returns previous with a new expiry and lastEpoch. It waits until no checkpoint can add a payment of previous, about 8 s after its expiry,
+   * and requires that every gateway lists none, because another device of the payer would pay the renewal too. It throws a RequestPaidError.
+   */
+  async renewRequest(previous: PaymentRequest, lifetimeSeconds: number, options: WaitOptions = {}): Promise<PaymentRequest> {
+    const [reader, verifier] = [new SaleReader(this.#context, previous), new ClaimVerifier(this.#context, this.#waitHistory.proofQueues)];
+    if (typeof lifetimeSeconds !== "number" || !(lifetimeSeconds >= 0)) throw new RangeError("lifetimeSeconds must be a number of at least 0");
+    const number = await awaitRequestClosed(this.#createReader(options), previous.expiresAt);
+    await runWithTimeout(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS, options.signal, (signal) => checkUnpaid(this.#context.ranking.gateways, reader, verifier, signal));
+    const { lastEpoch: _, ...renewed } = { ...previous, expiresAt: Math.floor(Date.now() / 1000 + lifetimeSeconds) + 1 };
+    return lifetimeSeconds > MAX_RANGED_LIFETIME_SECONDS ? renewed : { ...renewed, lastEpoch: computeLastEpoch(number, lifetimeSeconds) };
   }
 
   /** Begins one sale of a request that is used repeatedly, such as a printed code. Call it before the customer pays, and pass the result as the option start. */

@@ -9,6 +9,7 @@ export {
 } from "./payment.js";
 export type { RangedFields } from "./ranged.js";
 export { type Receipt, verifyReceipt } from "./receipt.js";
+export { RequestPaidError } from "./renewal.js";
 export { type PaymentRequest, formatRequest, parseRequest } from "./request.js";
 export type { SaleStart } from "./sale_start.js";
 export type { Notice, Result, SubmitOptions } from "./submission.js";

@@ -11,6 +11,7 @@ import { LinkMeter, MAX_SMALL_VALIDATOR_COUNT } from "./slow_link.js";
 import { NetworkCheck, queryReceipt } from "./query.js";
 import { MAX_RANGED_LIFETIME_SECONDS, computeLastEpoch } from "./ranged.js";
 import { Ranking } from "./ranking.js";
+import { awaitRequestClosed, checkUnpaid } from "./renewal.js";
 import { DEFAULT_TIMEOUT_MILLIS, Submission } from "./submission.js";
 import { Updater, fetchUpdates } from "./updates.js";
 import { formatAuthorizedVoid } from "./void.js";
@@ -48,6 +49,15 @@ export class Client {
         if (typeof lifetimeSeconds !== "number" || !(lifetimeSeconds >= 0))
             throw new RangeError("lifetimeSeconds must be a number of at least 0");
         return lifetimeSeconds > MAX_RANGED_LIFETIME_SECONDS ? undefined : computeLastEpoch((await this.getLatestCheckpoint(options)).number, lifetimeSeconds);
+    }
+    async renewRequest(previous, lifetimeSeconds, options = {}) {
+        const [reader, verifier] = [new SaleReader(this.#context, previous), new ClaimVerifier(this.#context, this.#waitHistory.proofQueues)];
+        if (typeof lifetimeSeconds !== "number" || !(lifetimeSeconds >= 0))
+            throw new RangeError("lifetimeSeconds must be a number of at least 0");
+        const number = await awaitRequestClosed(this.#createReader(options), previous.expiresAt);
+        await runWithTimeout(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS, options.signal, (signal) => checkUnpaid(this.#context.ranking.gateways, reader, verifier, signal));
+        const { lastEpoch: _, ...renewed } = { ...previous, expiresAt: Math.floor(Date.now() / 1000 + lifetimeSeconds) + 1 };
+        return lifetimeSeconds > MAX_RANGED_LIFETIME_SECONDS ? renewed : { ...renewed, lastEpoch: computeLastEpoch(number, lifetimeSeconds) };
     }
     async beginSale(sale, options = {}) {
         const reader = new SaleReader(this.#context, sale);

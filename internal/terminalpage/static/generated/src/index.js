@@ -4,6 +4,7 @@ export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError
 export { Network } from "./network.js";
 export { Key, computePaymentId, createReference, encodePayment, formatPayment, parsePayment, } from "./payment.js";
 export { verifyReceipt } from "./receipt.js";
+export { RequestPaidError } from "./renewal.js";
 export { formatRequest, parseRequest } from "./request.js";
 export { formatAmount, parseAmount } from "./values.js";
 export { createSecret, deriveReference } from "./void.js";

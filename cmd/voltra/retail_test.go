@@ -1,0 +1,67 @@
+package main
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/client"
+	"voltra.dev/voltra/internal/cli"
+	"voltra.dev/voltra/internal/devnet"
+	"voltra.dev/voltra/payment"
+)
+
+func TestRetailCommands(t *testing.T) {
+	t.Parallel()
+	network := startDevnet(t, devnet.Options{WalletCount: 16})
+	for walletIndex, test := range []struct {
+		name string
+		run  func(*payerFixture)
+	}{
+		{"renewal", checkRenewal},
+		{"offline purchases", checkOfflinePurchases},
+	} {
+		t.Run(test.name, func(t *testing.T) { test.run(newPayerFixture(t, network, walletIndex)) })
+	}
+}
+
+// requestPayment returns the URI of a request that is made with the devnet's gateways.
+func (f *payerFixture) requestPayment(flags ...string) string {
+	var printed struct{ URI string }
+	require.NoError(f, json.Unmarshal([]byte(f.requireOutput(cli.ExitSuccess, "", append([]string{"payment", "request"}, flags...)...)), &printed))
+	return printed.URI
+}
+
+func (f *payerFixture) requireFailure(expectedCode int, expectedText string, arguments ...string) {
+	f.Helper()
+	result := runVoltra(f.T, f.addNetworkFlags(arguments)...)
+	require.Equal(f, expectedCode, result.exitCode, "%+v", result)
+	require.Contains(f, result.stderr, expectedText)
+}
+
+// KB9
+func checkRenewal(f *payerFixture) {
+	renewed := f.requestPayment("--renew", f.requestPayment("--payee", f.shop, "--amount", "3.50", "--expires-in", "1s"))
+	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "send", renewed, "--key", f.key)
+	request, err := payment.ParseRequest(renewed)
+	require.NoError(f, err)
+	request.ExpiresAt = 1
+	f.requireOutput(cli.ExitSuccess, "", "payment", "wait", renewed)
+	f.requireFailure(cli.ExitFailure, "the request is paid", "payment", "request", "--renew", request.FormatURI())
+	f.requireFailure(cli.ExitFailure, "the request is paid", "payment", "request", "--payee", f.shop, "--amount", "3.50", "--reference", request.Reference.String())
+}
+
+// KB10
+func checkOfflinePurchases(f *payerFixture) {
+	first := f.signPayment("first.json", f.createRequest("80"))
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) }))
+	defer proxy.Close()
+	offline := []string{"payment", "sign", f.createRequest("3.50"), "--key", f.key, "--gateway", proxy.URL, "-o", f.getPath("second.json")}
+	f.requireFailure(cli.ExitRefused, client.CodeSubmissionUnconfirmed, offline...)
+	f.requireOutput(cli.ExitSuccess, "", "payment", "submit", first)
+	f.requireOutput(cli.ExitSuccess, "", append(offline, "--confirm-submitted")...)
+	f.requireOutput(cli.ExitSuccess, "", "payment", "submit", f.getPath("second.json"))
+}
