@@ -112,11 +112,11 @@ groups:
         for: 1m
         labels: {severity: critical, fault: network}
         annotations: {summary: "The fault margin at {{ $labels.instance }} is {{ $value }}. Start the absent validators, or repair their links."}
-      - alert: VoltraWireVersionMismatch
-        expr: count by (job) (count by (job, wire_version) (voltra_build_info)) > 1
+      - alert: VoltraUpgradeDue
+        expr: voltra_upgrade_due == 1
         for: 1m
-        labels: {severity: critical, fault: network}
-        annotations: {summary: "The validators have {{ $value }} wire versions, which cannot connect to each other."}
+        labels: {severity: critical, fault: validator}
+        annotations: {summary: "The network will activate a wire version that {{ $labels.instance }} lacks, and that validator then stops. Upgrade it."}
       - alert: VoltraVersionMismatch
         expr: count by (job) (count by (job, version) (voltra_build_info)) > 1
         for: 1d

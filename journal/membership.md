@@ -52,10 +52,3 @@ A devnet that 583932b had written admitted a sixth validator, in one manual run.
 2. On applying B, everyone swaps those indexes' keys and peer IDs, and drops their leases, statuses and reservations. The scope then needs a number that only a drain raises.
 3. The old holder has voted in B+1 at most. The new one votes after it has applied B+1, as after a lost disk, and first claims the lost reservations.
 4. From B-1 to B+2, a seat counts toward f if either holder is faulty. So at most n/100 seats change at once.
-
-**Rolling upgrades** are not built. A configuration has a protocol version, which nothing changes yet.
-
-1. The handshake's prefix must drop the wire version, and its empty Noise payload must carry the supported range. A session uses the highest common version.
-2. Each validator declares its highest version by an operation of its voting key, like its ready operation.
-3. `scheduleChange` raises the version at 95% of the seats, or at n - f after 14 days. The drain then separates the versions, and a binary without the new one stops at the boundary.
-4. Changes and bundles must stay readable across one version, so that a late validator can catch up.

@@ -69,7 +69,7 @@ func TestMonitoringListenerServesEveryMetricOfTheAlertsAndTheDashboard(t *testin
 			return strings.Contains(metrics, `voltra_diagnosis{code="request_limit",fault="validator"} 1`)
 		})
 		assert.Contains(t, metrics, "\nvoltra_fault_margin 0\n")
-		assert.Contains(t, metrics, fmt.Sprintf(`voltra_build_info{version=%q,wire_version="%d"} 1`, node.GetBuildVersion(), wire.Version))
+		assert.Contains(t, metrics, fmt.Sprintf(`voltra_build_info{version=%q,wire_version="%d"} 1`, node.GetBuildVersion(), wire.GetSupportedVersions().Max))
 		assert.Contains(t, metrics, fmt.Sprintf("voltra_tls_certificate_expiry_timestamp_seconds %g\n", float64(certificate.NotAfter.Unix())))
 		for _, path := range []string{"../../deploy/alerts.yml", "../../deploy/dashboard.json"} {
 			content, err := os.ReadFile(path)

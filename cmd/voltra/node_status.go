@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -160,7 +161,7 @@ func formatNodeStatus(result *nodeStatusResult) string {
 	if status := result.Status; status != nil {
 		addRow("Validator", "%d of %d, at %s", status.ValidatorIndex, status.ValidatorCount, result.APIURL)
 		addRow("Network", "%s", status.NetworkID)
-		addRow("Wire", "version %d", status.WireVersion)
+		addRow("Wire", "version %d; the binary supports %s", cmp.Or(status.ActiveWireVersion, status.WireVersion), status.GetWireVersions())
 		addRow("State", "%s", status.State)
 		addRow("Checkpoint", "%d, applied %.1f s ago; highest agreed %d", status.Checkpoint, float64(status.CheckpointAgeMillis)/1000, status.HighestCertificate)
 		addRow("Peers", "%d heard; %.0f%% of the sample answers", status.HeardPeerCount, 100*status.SampleResponseRate)

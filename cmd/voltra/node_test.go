@@ -95,7 +95,7 @@ func TestNodeStatusNamesAnotherWireVersion(t *testing.T) {
 		require.NoError(t, json.Unmarshal([]byte(runVoltra(t, "node", "status", "--json", "--config", own.ConfigPath).stdout), &status))
 		var version versionResult
 		require.NoError(t, json.Unmarshal([]byte(runVoltra(t, "version", "--json").stdout), &version))
-		require.Equal(t, version.WireVersion, status.WireVersion)
+		require.EqualValues(t, version.WireVersion, status.WireVersion)
 
 		// The status of wire version 1 has no wire_version field.
 		peer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {

@@ -11,8 +11,9 @@ import (
 )
 
 type versionResult struct {
-	Version     string `json:"version"`
-	WireVersion int    `json:"wire_version"`
+	Version        string `json:"version"`
+	WireVersion    uint8  `json:"wire_version"`
+	MinWireVersion uint8  `json:"min_wire_version"`
 }
 
 func newVersionCommand() *cobra.Command {
@@ -21,8 +22,9 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print the version of this binary and of its messages between validators",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			result := versionResult{Version: node.GetBuildVersion(), WireVersion: wire.Version}
-			return cli.Print(command, result, fmt.Sprintf("voltra %s, wire version %d", result.Version, result.WireVersion))
+			versions := wire.GetSupportedVersions()
+			result := versionResult{Version: node.GetBuildVersion(), WireVersion: versions.Max, MinWireVersion: versions.Min}
+			return cli.Print(command, result, fmt.Sprintf("voltra %s, %s", result.Version, versions))
 		},
 	}
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -10,15 +11,23 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
+
+// GetWireVersions returns the supported range. A validator up to wire version 8 has one version, and omits MinWireVersion.
+func (s *Status) GetWireVersions() wire.VersionRange {
+	return wire.VersionRange{Min: uint8(cmp.Or(s.MinWireVersion, s.WireVersion)), Max: uint8(s.WireVersion)}
+}
 
 // Status is the body of GET /v1/status.
 type Status struct {
 	payment.ValidatorStatus
 	ValidatorIndex         int          `json:"validator_index"`
 	ValidatorCount         int          `json:"validator_count"`
-	WireVersion            int          `json:"wire_version" doc:"Version of the messages between validators; different versions cannot connect"`
+	WireVersion            int          `json:"wire_version" doc:"The highest version of the messages between validators that this binary supports"`
+	MinWireVersion         int          `json:"min_wire_version" doc:"The lowest one. Validators connect only if they have a version in common"`
+	ActiveWireVersion      int          `json:"active_wire_version" doc:"The version of the current configuration"`
 	IsReady                bool         `json:"ready" doc:"The validator answers terminals"`
 	IsStale                bool         `json:"stale" doc:"The disk was behind the network at start, so it cannot be trusted to hold all earlier votes"`
 	Detail                 string       `json:"detail,omitempty" doc:"Why the validator is not voting"`

@@ -19,9 +19,10 @@ func (s *State) Encode() []byte {
 	if s.Pending != nil {
 		encoded = wire.AppendBytes(encoded, s.Pending.Encode())
 	}
-	encoded = wire.AppendUvarint(wire.AppendUvarint(encoded, s.NextSeatID), s.NextPeerID)
+	encoded = wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(encoded, s.NextSeatID), s.NextPeerID), s.UpgradableSince)
 	encoded = appendList(encoded, s.Seats, func(seat *Seat, encoded []byte) []byte {
-		return wire.AppendUvarint(wire.AppendUvarint(appendProgress(seat.AppendTo(encoded), &seat.Progress), seat.LeavingSince), seat.BurstRestoredAt)
+		encoded = wire.AppendUvarint(wire.AppendUvarint(appendProgress(seat.AppendTo(encoded), &seat.Progress), seat.LeavingSince), seat.BurstRestoredAt)
+		return wire.AppendUvarint(append(encoded, seat.MaxVersion), seat.DeclarationCount)
 	})
 	encoded = appendList(encoded, s.Candidates, func(candidate *Candidate, encoded []byte) []byte {
 		return wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(candidate.AppendTo(encoded), candidate.AdmittedAt), candidate.ReadySince), candidate.LeavingSince)
@@ -43,9 +44,12 @@ func DecodeState(network payment.NetworkID, encoded []byte) (*State, error) {
 	if s.Current, currentError = membership.DecodeConfiguration(network, reader.ReadBytes()); reader.ReadBool() {
 		s.Pending, pendingError = membership.DecodeConfiguration(network, reader.ReadBytes())
 	}
-	s.NextSeatID, s.NextPeerID = readSeatID(&reader), membership.PeerID(reader.ReadInt(membership.PeerIDCount-1))
+	s.NextSeatID, s.NextPeerID, s.UpgradableSince = readSeatID(&reader), membership.PeerID(reader.ReadInt(membership.PeerIDCount-1)), reader.ReadUvarint()
 	s.Seats = readList(&reader, func(reader *wire.Reader) Seat {
-		return Seat{Validator: membership.ReadValidator(reader), Progress: readProgress(reader), LeavingSince: reader.ReadUvarint(), BurstRestoredAt: reader.ReadUvarint()}
+		return Seat{
+			Validator: membership.ReadValidator(reader), Progress: readProgress(reader), LeavingSince: reader.ReadUvarint(), BurstRestoredAt: reader.ReadUvarint(),
+			Declaration: Declaration{reader.ReadUint8(), reader.ReadUvarint()},
+		}
 	})
 	s.Candidates = readList(&reader, func(reader *wire.Reader) Candidate {
 		return Candidate{Validator: membership.ReadValidator(reader), AdmittedAt: reader.ReadUvarint(), ReadySince: reader.ReadUvarint(), LeavingSince: reader.ReadUvarint()}

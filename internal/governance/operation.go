@@ -24,7 +24,7 @@ const (
 // Kind selects the effect of an Operation, and the meaning of its Body.
 type Kind uint8
 
-// The operator key of the seat signs each kind except KindReady. A council member can sign KindPropose and KindApprove.
+// The operator key of the seat signs each kind except KindReady and KindDeclareVersion. A council member can sign KindPropose and KindApprove.
 const (
 	// KindPropose opens a motion, and approves it. The body is Motion.Content.
 	KindPropose Kind = 1 + iota
@@ -42,6 +42,8 @@ const (
 	KindSetOperatorKey
 	// KindVeto has the Motion.ID of a motion of the Council as its body.
 	KindVeto
+	// KindDeclareVersion has the highest wire version of the seat's binary as its body. The voting key signs it, with Declaration.DeclarationCount as the counter.
+	KindDeclareVersion
 )
 
 // handlers modify a clone of the State, which is discarded after an error. State.findAuthor has accepted the operation.
@@ -106,6 +108,9 @@ func (s *State) ApplyOperation(number uint64, encoded []byte) (*State, error) {
 	}
 	if operation.Kind == KindReady {
 		return s.markReady(number, operation)
+	}
+	if operation.Kind == KindDeclareVersion {
+		return s.declareVersion(operation)
 	}
 	handleOperation := handlers[operation.Kind]
 	if handleOperation == nil {

@@ -31,11 +31,12 @@ func (s *State) scheduleChange(checkpoint Checkpoint) *State {
 	if s.Pending != nil {
 		return s
 	}
-	validators := s.selectValidators(checkpoint)
-	if validators == nil {
+	next, validators := *s.Current, s.selectValidators(checkpoint)
+	if s.isUpgradeDue(checkpoint) { // The validators stay, because the declarations are theirs.
+		next.ProtocolVersion, validators = next.ProtocolVersion+1, s.ListPeers()[:len(s.Seats)]
+	} else if validators == nil {
 		return s
 	}
-	next := *s.Current
 	next.Number, next.PreviousHash, next.Validators = s.Current.Number+1, s.Current.Hash, validators
 	if count := len(validators); count != len(s.Seats) {
 		next.Parameters, next.AttestationThresholds = params.GetTabulated(count)
@@ -52,6 +53,11 @@ func (s *State) scheduleChange(checkpoint Checkpoint) *State {
 	return s
 }
 
+// canDrain reports whether a change that was requested at checkpoint requestedAt may pause the payments now.
+func (s *State) canDrain(checkpoint Checkpoint, requestedAt uint64) bool {
+	return s.Current.Parameters.IsSampleComplete() || checkpoint.PreviousPaymentCount < lowLoadPaymentCount || requestedAt+maxLowLoadWaitEpochs <= checkpoint.Number
+}
+
 func getMaxLaneCount(validatorCount int) int {
 	return min(genesis.GetDefaultLaneCount(validatorCount), validatorCount)
 }
@@ -64,12 +70,9 @@ func (s *State) selectValidators(checkpoint Checkpoint) []membership.Validator {
 		return nil
 	}
 	validators := s.ListPeers()[:len(s.Seats)]
-	canDrain := func(requestedAt uint64) bool {
-		return s.Current.Parameters.IsSampleComplete() || checkpoint.PreviousPaymentCount < lowLoadPaymentCount || requestedAt+maxLowLoadWaitEpochs <= checkpoint.Number
-	}
 	maxAddedCount, maxRemovedCount := GetChurnLimits(len(s.Seats))
 	addedCount, removedCount := 0, 0
-	for _, candidate := range slices.DeleteFunc(ready, func(candidate Candidate) bool { return !canDrain(candidate.ReadySince) }) {
+	for _, candidate := range slices.DeleteFunc(ready, func(candidate Candidate) bool { return !s.canDrain(checkpoint, candidate.ReadySince) }) {
 		index := slices.IndexFunc(s.Seats, func(seat Seat) bool { return seat.SeatID == candidate.SeatID })
 		canRemove := removedCount < maxRemovedCount
 		if index < 0 && canRemove && len(leavingIndexes) > 0 {
@@ -88,7 +91,7 @@ func (s *State) selectValidators(checkpoint Checkpoint) []membership.Validator {
 		}
 	}
 	leavingIndexes = slices.DeleteFunc(leavingIndexes, func(index int) bool {
-		return len(validators) > params.MaxTabulatedCount || !canDrain(s.Seats[index].LeavingSince)
+		return len(validators) > params.MaxTabulatedCount || !s.canDrain(checkpoint, s.Seats[index].LeavingSince)
 	})
 	leavingIndexes = leavingIndexes[:min(len(leavingIndexes), maxRemovedCount-removedCount, max(0, len(validators)-MinValidatorCount))]
 	if addedCount+len(leavingIndexes) == 0 {
@@ -128,6 +131,9 @@ func (s *State) activatePending(number uint64) *State {
 	}
 	next, previousSeats := s.cloneState(), map[membership.SeatID]Seat{}
 	next.Current, next.Pending, next.Seats, next.Retired = s.Pending, nil, nil, nil
+	if next.Current.ProtocolVersion != s.Current.ProtocolVersion {
+		next.UpgradableSince = 0
+	}
 	for _, seat := range s.Seats {
 		previousSeats[seat.SeatID] = seat
 	}
@@ -137,6 +143,7 @@ func (s *State) activatePending(number uint64) *State {
 		if !isKnown || seat.PeerID != validator.PeerID {
 			candidate := s.FindCandidate(validator.PeerID)
 			seat.Validator, seat.LeavingSince = candidate.Validator, max(seat.LeavingSince, candidate.LeavingSince)
+			seat.Declaration = Declaration{}
 		}
 		next.Seats, isSeated[validator.PeerID] = append(next.Seats, seat), true
 	}

@@ -23,6 +23,7 @@ type Progress struct {
 type Seat struct {
 	membership.Validator
 	Progress
+	Declaration
 	// LeavingSince is the checkpoint that has requested the removal of the seat, or 0.
 	LeavingSince uint64
 	// BurstRestoredAt is the checkpoint from which the seat can request peerChangeBurstCount changes again.

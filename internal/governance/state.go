@@ -36,6 +36,8 @@ type State struct {
 	Council    Council
 	NextSeatID membership.SeatID
 	NextPeerID membership.PeerID
+	// UpgradableSince is the checkpoint since which enough seats have supported the next wire version, or 0.
+	UpgradableSince uint64
 }
 
 // NewState returns the State of every snapshot before the first valid operation.
@@ -73,7 +75,7 @@ func (s *State) ApplyCheckpoint(checkpoint Checkpoint) *State {
 			s = next
 		}
 	}
-	return s.executeDueMotions(checkpoint.Number).dropExpired(checkpoint.Number).activatePending(checkpoint.Number).scheduleChange(checkpoint)
+	return s.executeDueMotions(checkpoint.Number).dropExpired(checkpoint.Number).activatePending(checkpoint.Number).updateUpgradableSince(checkpoint.Number).scheduleChange(checkpoint)
 }
 
 // EpochsPerDay assumes epochs of 2 s.

@@ -22,7 +22,7 @@ const PeerIDCount = 1 << 14
 // SeatID identifies a seat, also after a replacement of its keys, and is never reused. A seat of the genesis has its index there.
 type SeatID uint32
 
-// genesisProtocolVersion is the first wire.Version with configurations.
+// genesisProtocolVersion is the first wire version with configurations.
 const genesisProtocolVersion = 9
 
 // Validator is one member of a Configuration.

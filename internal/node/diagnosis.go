@@ -44,8 +44,8 @@ func diagnoseStatus(status *api.Status, parameters params.Parameters, isStarting
 			100*status.SampleResponseRate, 100*requiredResponseRate)
 	case status.ValidatorCount > 1 && status.HeardPeerCount == 0 && status.Connectivity.Blocked == "":
 		return report(api.FaultValidator, codeIsolated,
-			"no other validator is heard: inbound or outbound UDP is blocked, possibly with TCP, or an address in the genesis is wrong, or the others do not run network %s with wire version %d",
-			status.NetworkID, status.WireVersion)
+			"no other validator is heard: inbound or outbound UDP is blocked, possibly with TCP, or an address in the genesis is wrong, or the others do not run network %s with %s",
+			status.NetworkID, status.GetWireVersions())
 	case isTrafficPartial:
 		return partialDiagnosis
 	case status.HighestCertificate > status.Checkpoint+maxCheckpointLag:
@@ -58,11 +58,11 @@ func diagnoseStatus(status *api.Status, parameters params.Parameters, isStarting
 		return report(api.FaultNetwork, "stalled_stale",
 			"no checkpoint for %s, and this validator cannot help because its disk is marked stale; see 'voltra node vouch --help'", checkpointAge.Round(time.Second))
 	case isStalled && status.State != replica.StateVoting.String():
-		return report(api.FaultNetwork, "stalled", "no checkpoint for %s; %d others with wire version %d are heard, and this validator does not vote: %s",
-			checkpointAge.Round(time.Second), status.HeardPeerCount, status.WireVersion, status.Detail)
+		return report(api.FaultNetwork, "stalled", "no checkpoint for %s; %d others with %s are heard, and this validator does not vote: %s",
+			checkpointAge.Round(time.Second), status.HeardPeerCount, status.GetWireVersions(), status.Detail)
 	case isStalled:
-		return report(api.FaultNetwork, "stalled", "no checkpoint for %s; one needs %d of %d validators, and %d others are heard; only those with wire version %d can be heard",
-			checkpointAge.Round(time.Second), parameters.Quorum, status.ValidatorCount, status.HeardPeerCount, status.WireVersion)
+		return report(api.FaultNetwork, "stalled", "no checkpoint for %s; one needs %d of %d validators, and %d others are heard; only those with %s can be heard",
+			checkpointAge.Round(time.Second), parameters.Quorum, status.ValidatorCount, status.HeardPeerCount, status.GetWireVersions())
 	case !status.IsReady && status.State != replica.StateVoting.String():
 		return report(api.FaultValidator, "joining", "this validator does not vote yet: %s", status.Detail)
 	case status.FsyncMillis > float64(maxSyncDuration.Milliseconds()):
@@ -105,11 +105,11 @@ func CompareWithPeers(own *api.Status, peers []*api.Status) api.Diagnosis {
 	}
 	healthyCount, stalledCount, otherVersion := 0, 0, 0
 	for _, peer := range peers {
-		switch {
+		switch _, mismatch := own.GetWireVersions().Negotiate(peer.GetWireVersions()); {
 		case peer.NetworkID != own.NetworkID:
 			return api.Diagnosis{Fault: api.FaultValidator, Code: "wrong_genesis",
 				Message: fmt.Sprintf("this validator runs network %s, and a peer runs %s", own.NetworkID, peer.NetworkID)}
-		case peer.WireVersion != own.WireVersion:
+		case mismatch != nil:
 			otherVersion = max(otherVersion, peer.WireVersion)
 		case peer.Diagnosis.Fault == api.FaultNone:
 			healthyCount++

@@ -33,6 +33,7 @@ type health struct {
 	identity  *Identity
 	logger    *slog.Logger
 	startTime time.Time
+	versions  wire.VersionRange
 	// getReport is set before the first call of getStatus.
 	getReport func() transport.Report
 	view      atomic.Pointer[memberView]
@@ -161,7 +162,9 @@ func (h *health) getStatus(now time.Time) api.Status {
 	status := api.Status{
 		ValidatorIndex:         view.selfIndex,
 		ValidatorCount:         len(view.members.Validators),
-		WireVersion:            wire.Version,
+		WireVersion:            int(h.versions.Max),
+		MinWireVersion:         int(h.versions.Min),
+		ActiveWireVersion:      view.members.ProtocolVersion,
 		IsReady:                h.isReady(now),
 		IsStale:                current.IsStale,
 		Detail:                 current.Detail,

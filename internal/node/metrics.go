@@ -78,7 +78,9 @@ func (c scrapeCollector) Collect(channel chan<- prometheus.Metric) {
 	output.addFlag("stale", "1 if the disk is marked stale.", current.IsStale)
 	output.addGauge("fault_margin", "Further validators that can fail before checkpoints stop.", float64(status.Connectivity.FaultMargin))
 	output.addLabelledGauge("diagnosis", "1, with the current diagnosis as labels.", 1, prometheus.Labels{"fault": string(status.Diagnosis.Fault), "code": status.Diagnosis.Code})
-	output.addLabelledGauge("build_info", "1, with the versions as labels.", 1, prometheus.Labels{"version": GetBuildVersion(), "wire_version": strconv.Itoa(wire.Version)})
+	output.addLabelledGauge("build_info", "1, with the versions as labels.", 1, prometheus.Labels{"version": GetBuildVersion(), "wire_version": strconv.Itoa(status.WireVersion)})
+	output.addGauge("active_wire_version", "Wire version of the current configuration.", float64(status.ActiveWireVersion))
+	output.addFlag("upgrade_due", "1 if enough seats support a wire version that this binary lacks, so that the network will activate it.", current.IsUpgradeDue)
 	if certificates := c.node.health.certificates.Load(); certificates != nil && certificates.current.Load() != nil {
 		output.addGauge("tls_certificate_expiry_timestamp_seconds", "Unix time at which the served TLS certificate or its issuer expires.", float64(findExpiryTime(certificates.current.Load()).Unix()))
 	}

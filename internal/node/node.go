@@ -35,6 +35,7 @@ import (
 	"voltra.dev/voltra/internal/statesync"
 	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/internal/transport"
+	"voltra.dev/voltra/internal/wire"
 )
 
 // queryQueueLength holds every account query that the API admits, so that one late iteration rejects none.
@@ -51,6 +52,8 @@ type Options struct {
 	CreateMachine func(replica.SupervisorConfig) (Machine, error)
 	// WrapHandler wraps the handler of the API.
 	WrapHandler func(http.Handler) http.Handler
+	// Versions defaults to wire.GetSupportedVersions.
+	Versions wire.VersionRange
 	// EditTiming changes the default timing of the replica.
 	EditTiming func(*replica.Timing)
 }
@@ -191,6 +194,7 @@ func newNode(options Options, identity *Identity) (*node, error) {
 	n.peers.applied.Store(&ledgerPeers{})
 	n.peers.joined.Store(identity.peerList)
 	n.health = newHealth(time.Now(), identity, n.logger)
+	n.health.versions = cmp.Or(n.options.Versions, wire.GetSupportedVersions())
 	n.metrics = newNodeMetrics(n)
 	n.server = api.NewServer(api.Config{
 		Limits:         options.Config.API,
@@ -217,6 +221,7 @@ func (n *node) listenForValidators() (*transport.Endpoint, error) {
 		Self:             n.Self,
 		PrivateKey:       privateKey,
 		Peers:            peers,
+		Versions:         n.health.versions,
 		ListenAddress:    n.options.Config.Transport.ListenAddress,
 		MaxDatagramBytes: n.options.Config.Transport.MaxDatagramBytes,
 		ReadInterval:     chooseWakeUps(n.Membership.GetLatest().Parameters).readInterval,

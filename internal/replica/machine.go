@@ -107,6 +107,8 @@ type Status struct {
 	IsReady, IsStale bool
 	// IsObserver means that the validator only downloads checkpoints, because it has no seat or is in an earlier configuration.
 	IsObserver bool
+	// IsUpgradeDue means that the network will activate a wire version that this binary lacks.
+	IsUpgradeDue bool
 	// IsIsolated means that the validator declines payments, because it hears too few others to learn their outcomes.
 	IsIsolated bool
 	// ContactDuration is the time from this status after which IsReady no longer holds.

@@ -34,7 +34,7 @@ func (s *Supervisor) startObserver(latest *membership.Change) error {
 	}, catchup.Env{
 		GetTime:             func() time.Time { return s.now },
 		GetHeader:           config.Ledger.GetHeader,
-		GetPermissions:      func() recovery.Permissions { return recovery.Permissions{CanStore: true} },
+		GetPermissions:      func() recovery.Permissions { return recovery.Permissions{CanStore: !s.awaitsVersion()} },
 		IsFaulty:            func(peer protocol.ValidatorIndex) bool { return o.isFaulty[peer] },
 		MarkFaulty:          func(peer protocol.ValidatorIndex) { o.isFaulty[peer] = true },
 		IsApplying:          s.isApplying,
@@ -81,7 +81,7 @@ func (s *Supervisor) tickObserver() {
 func (s *Supervisor) applyObservedBundle() {
 	o := s.observer
 	// R20: an observer that lacked a change can have verified later bundles with the wrong keys.
-	if o == nil || o.members != s.config.Membership.GetLatest() || s.config.Ledger.GetGovernance().Current.Number > o.members.Number || s.isApplying() || s.hasConflict() {
+	if o == nil || o.members != s.config.Membership.GetLatest() || s.config.Ledger.GetGovernance().Current.Number > o.members.Number || s.isApplying() || s.hasConflict() || s.awaitsVersion() {
 		return
 	}
 	o.downloader.DropAppliedBundle()
@@ -130,6 +130,9 @@ func (s *Supervisor) describeObserver() Status {
 		Checkpoint: s.config.Ledger.GetHeader().Number, HighestCertificate: s.observer.downloader.GetHighestNumber(), Egress: s.config.Egress.GetStatus(),
 	}
 	switch number := s.scope.members.Number; {
+	case s.awaitsVersion():
+		status.Detail = fmt.Sprintf("configuration %d uses wire version %d, and this binary supports %s; run the previous release unless the network has activated one of those",
+			number, s.scope.members.ProtocolVersion, s.config.Versions)
 	case state.Current.Number != number || status.HighestCertificate > status.Checkpoint+reads.MaxCertificateLag:
 		status.State = StateSyncing
 		status.Detail = fmt.Sprintf("catching up from checkpoint %d in configuration %d to certificate %d in configuration %d",

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
@@ -27,6 +28,8 @@ type SupervisorConfig struct {
 	GetTiming func(members *membership.Configuration) Timing
 	// SignOperation signs with the voting key.
 	SignOperation governance.Signer
+	// Versions defaults to wire.GetSupportedVersions.
+	Versions wire.VersionRange
 	// WrapReplica, if not nil, is called for each new Replica, and its result runs instead of that.
 	WrapReplica func(Config, *Replica) Machine
 }
@@ -65,6 +68,7 @@ func NewSupervisor(now time.Time, config SupervisorConfig) (*Supervisor, error) 
 	if config.Egress == nil {
 		config.Egress = egress.NewScheduler()
 	}
+	config.Versions = cmp.Or(config.Versions, wire.GetSupportedVersions())
 	s := &Supervisor{config: config, now: now, random: rand.New(rand.NewChaCha8(sha256.Sum256(config.Seed[:])))}
 	s.config.SelectOperations, s.config.OnOperations = s.operations.selectForProposal, s.operations.removeOperations
 	s.handover.submissions = map[uint64]gateway.Submission{}
@@ -94,12 +98,16 @@ func (s *Supervisor) selectRoles() error {
 	if isStart || s.scope.members != latest {
 		s.scope, s.observer = newScope(latest), nil
 	}
+	if err := s.checkVersion(latest); err != nil {
+		return err
+	}
 	isContinuing := false
 	if s.member != nil && s.member.replica.hasPassedBoundary() {
 		isContinuing = s.endMember()
 	}
 	// After a start, the log can hold final payments and checkpoint votes of an earlier configuration.
-	if s.member == nil && (number == latest.Number || isStart && number < latest.Number) && changes[number].Configuration.FindIndex(s.config.Self) >= 0 {
+	if s.member == nil && (number == latest.Number || isStart && number < latest.Number) && changes[number].Configuration.FindIndex(s.config.Self) >= 0 &&
+		s.config.Versions.Contains(changes[number].Configuration.ProtocolVersion) {
 		if err := s.startMember(newScope(changes[number].Configuration), isContinuing); err != nil {
 			return err
 		}
@@ -199,6 +207,7 @@ func (s *Supervisor) TakeOutput() *Output {
 		s.collectOutput()
 	}
 	if len(s.output.Applied) > 0 {
+		s.declareVersion()
 		s.relayOperations()
 	}
 	s.holdRejections()
@@ -269,6 +278,7 @@ func (s *Supervisor) GetStatus() Status {
 		return s.describeObserver()
 	}
 	status := s.member.GetStatus()
+	status.IsUpgradeDue = s.isUpgradeDue()
 	readyUntil := s.handover.readyUntil
 	if ending := s.member.replica.ending; ending != nil {
 		readyUntil = ending.readyUntil

@@ -26,8 +26,9 @@ var testOperators = governancetest.Operators(getTestSeed)
 // supervisedHost is one validator of a supervisedNetwork. Supervisor is nil while it is down.
 type supervisedHost struct {
 	*Supervisor
-	disk    *testDisk
-	history *membership.History
+	disk     *testDisk
+	history  *membership.History
+	versions wire.VersionRange
 }
 
 // supervisedNetwork is a testNetwork of supervisors, by peer ID.
@@ -38,10 +39,9 @@ type supervisedNetwork struct {
 	boundary uint64
 }
 
-// startSupervisedNetwork returns six validators that have scheduled the removal of validator 2, whose index validator 5 then takes.
-func startSupervisedNetwork(t *testing.T) *supervisedNetwork {
+func newSupervisedNetwork(t *testing.T, validatorCount int) *supervisedNetwork {
 	t.Parallel()
-	n := &supervisedNetwork{testNetwork: newTestNetwork(t, 6)}
+	n := &supervisedNetwork{testNetwork: newTestNetwork(t, validatorCount)}
 	for index := range n.genesis.Validators {
 		n.genesis.Validators[index].PublicKey = keyring.DerivePublicKey(getTestSeed(membership.PeerID(index)))
 	}
@@ -49,6 +49,12 @@ func startSupervisedNetwork(t *testing.T) *supervisedNetwork {
 		n.hosts = append(n.hosts, supervisedHost{disk: &testDisk{}, history: membership.NewHistory(n.genesis)})
 		n.startHost(index)
 	}
+	return n
+}
+
+// startSupervisedNetwork returns six validators that have scheduled the removal of validator 2, whose index validator 5 then takes.
+func startSupervisedNetwork(t *testing.T) *supervisedNetwork {
+	n := newSupervisedNetwork(t, 6)
 	n.hosts[0].AddOperation(testOperators.SignOperation(n.hosts[0].config.Ledger.GetGovernance(), 2, governance.KindLeave, nil))
 	n.runUntil("a pending configuration", func() bool {
 		n.boundary = n.hosts[0].config.Ledger.GetHeader().BoundaryNumber
@@ -83,6 +89,7 @@ func (n *supervisedNetwork) startHost(index int) {
 			return keyringtest.PlainKeyring(members.FindIndex(self))
 		},
 		GetTiming:     func(*membership.Configuration) Timing { return testTiming },
+		Versions:      host.versions,
 		SignOperation: governancetest.NewSigner(getTestSeed(self)),
 	})
 	require.NoError(n.t, err)

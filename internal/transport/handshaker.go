@@ -171,7 +171,7 @@ func (h *handshaker) handleEvent(event handshakeEvent) {
 	case event.packet[0] == packetInitiation:
 		h.answerInitiation(now, event, progress)
 	case progress.own != nil && getSessionID(progress.own.packet) == getSessionID(event.packet):
-		confirmed, err := progress.own.acceptResponse(event.packet)
+		confirmed, err := h.acceptResponse(remote, progress.own, event.packet)
 		progress.own = nil
 		remote.initiationID.Store(0)
 		if err != nil {

@@ -14,13 +14,15 @@ import (
 	"github.com/flynn/noise"
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
 
-// A handshake packet is the packet header, a timestamp, one Noise KK message and a MAC.
+// A handshake packet is the packet header, a timestamp, one Noise KK message and a MAC. The message holds the sender's wire.VersionRange.
+// This format is the same in every wire version from 9 on.
 const (
 	noiseMessageOffset = packetHeaderBytes + 8
-	macOffset          = noiseMessageOffset + 32 + tagBytes
+	macOffset          = noiseMessageOffset + 32 + 2 + tagBytes
 	handshakeBytes     = macOffset + 16
 )
 
@@ -50,7 +52,7 @@ func derivePublicKey(privateKey [32]byte) (publicKey [32]byte) {
 }
 
 func (t *Transport) encodePrologue() []byte {
-	return append(append([]byte("voltra/transport"), wire.Version), t.config.NetworkID[:]...)
+	return append([]byte("voltra/transport"), t.config.NetworkID[:]...)
 }
 
 // computeMAC authenticates a handshake packet with a key that only the two validators can derive,
@@ -85,7 +87,7 @@ func (t *Transport) authenticateHandshake(packet []byte) *peer {
 
 func getTimestamp(packet []byte) uint64 { return binary.BigEndian.Uint64(packet[packetHeaderBytes:]) }
 
-// newHandshakeState binds the version, the network and the header of the initiation to the handshake.
+// newHandshakeState binds the network and the header of the initiation to the handshake.
 func (t *Transport) newHandshakeState(remote *peer, initiation []byte, isInitiator bool) (*noise.HandshakeState, error) {
 	return noise.NewHandshakeState(noise.Config{
 		CipherSuite:   cipherSuite,
@@ -118,7 +120,7 @@ func (t *Transport) createInitiation(remote *peer, packetType byte) (*initiation
 	if err != nil {
 		return nil, err
 	}
-	packet, _, _, err := state.WriteMessage(header, nil)
+	packet, _, _, err := state.WriteMessage(header, t.encodeVersions())
 	if err != nil {
 		return nil, err
 	}
@@ -131,10 +133,14 @@ func (t *Transport) acceptInitiation(remote *peer, packet []byte) (response []by
 	if err != nil {
 		return nil, nil, err
 	}
-	if _, _, _, err = state.ReadMessage(nil, packet[noiseMessageOffset:macOffset]); err != nil {
+	payload, _, _, err := state.ReadMessage(nil, packet[noiseMessageOffset:macOffset])
+	if err != nil {
 		return nil, nil, err
 	}
-	response, inbound, outbound, err := state.WriteMessage(t.newHandshakeHeader(packet[0]+1, getSessionID(packet)), nil)
+	if err := t.negotiateVersion(remote, payload); err != nil {
+		return nil, nil, err
+	}
+	response, inbound, outbound, err := state.WriteMessage(t.newHandshakeHeader(packet[0]+1, getSessionID(packet)), t.encodeVersions())
 	if err != nil {
 		return nil, nil, err
 	}
@@ -143,12 +149,35 @@ func (t *Transport) acceptInitiation(remote *peer, packet []byte) (response []by
 }
 
 // acceptResponse completes the handshake with a response that passed authenticateHandshake.
-func (i *initiation) acceptResponse(packet []byte) (*session, error) {
-	_, outbound, inbound, err := i.state.ReadMessage(nil, packet[noiseMessageOffset:macOffset])
+func (t *Transport) acceptResponse(remote *peer, own *initiation, packet []byte) (*session, error) {
+	payload, outbound, inbound, err := own.state.ReadMessage(nil, packet[noiseMessageOffset:macOffset])
 	if err != nil {
 		return nil, err
 	}
-	return newSession(getSessionID(i.packet), outbound, inbound)
+	if err := t.negotiateVersion(remote, payload); err != nil {
+		return nil, err
+	}
+	return newSession(getSessionID(own.packet), outbound, inbound)
+}
+
+func (t *Transport) encodeVersions() []byte {
+	return []byte{t.config.Versions.Min, t.config.Versions.Max}
+}
+
+// negotiateVersion takes the result of remote's encodeVersions. It logs the first mismatch with each peer.
+func (t *Transport) negotiateVersion(remote *peer, payload []byte) error {
+	version, err := t.config.Versions.Negotiate(wire.VersionRange{Min: payload[0], Max: payload[1]})
+	if err == nil {
+		remote.version.Store(uint32(version))
+	} else if !remote.hasLoggedMismatch.Swap(true) {
+		t.config.Logger.Warn("a peer has no common wire version", "peer", remote.index, "error", err)
+	}
+	return err
+}
+
+// GetPeerVersion returns the wire version of the last handshake with peerID, or 0 before the first.
+func (t *Transport) GetPeerVersion(peerID protocol.ValidatorIndex) int {
+	return int(t.peers[peerID].version.Load())
 }
 
 func newSession(id uint32, outbound, inbound *noise.CipherState) (*session, error) {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"log/slog"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -33,7 +34,7 @@ func openOfflineSessions(t testing.TB, initiator, responder *Transport) (initiat
 	if err != nil {
 		t.Fatal(err)
 	}
-	if initiated, err = own.acceptResponse(response); err != nil {
+	if initiated, err = initiator.acceptResponse(&initiator.peers[responder.config.Self], own, response); err != nil {
 		t.Fatal(err)
 	}
 	return initiated, accepted
@@ -157,6 +158,19 @@ func TestHandshakeForAPeerWithTheSamePublicKeyIsRejected(t *testing.T) {
 	own, err := first.createInitiation(&first.peers[2], packetInitiation)
 	if err != nil || second.authenticateHandshake(own.packet) != nil {
 		t.Fatalf("peer 1 accepts an initiation for peer 2 (error %v)", err)
+	}
+}
+
+func TestHandshakeSelectsTheHighestCommonVersion(t *testing.T) {
+	first, second := createOfflineTransport(0, 2), createOfflineTransport(1, 2)
+	first.config.Versions, second.config.Versions = wire.VersionRange{Min: 9, Max: 11}, wire.VersionRange{Min: 10, Max: 12}
+	if openOfflineSessions(t, first, second); first.GetPeerVersion(1) != 11 || second.GetPeerVersion(0) != 11 {
+		t.Fatalf("the versions are %d and %d, expected 11", first.GetPeerVersion(1), second.GetPeerVersion(0))
+	}
+	second.config.Versions.Min, second.config.Logger = 12, slog.New(slog.DiscardHandler)
+	own, _ := first.createInitiation(&first.peers[1], packetInitiation)
+	if _, _, err := second.acceptInitiation(&second.peers[0], own.packet); err == nil {
+		t.Fatal("versions 9 to 11 and version 12 have a session")
 	}
 }
 

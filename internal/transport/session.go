@@ -114,6 +114,9 @@ type peer struct {
 	macKeyOnce sync.Once
 	macKey     []byte
 
+	version           atomic.Uint32 // see GetPeerVersion
+	hasLoggedMismatch atomic.Bool
+
 	// isHandshakeRequested asks the handshaker for a session ahead of its eager schedule.
 	isHandshakeRequested atomic.Bool
 	// initiationID is the session ID of the last own initiation, or 0 once it is answered.

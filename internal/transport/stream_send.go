@@ -230,7 +230,7 @@ func (s *streams) initiateStream(remote *peer, connection net.Conn) (*session, e
 	if response[0] != packetStreamResponse || s.authenticateHandshake(response) != remote {
 		return nil, errInvalidStream
 	}
-	opened, err := own.acceptResponse(response)
+	opened, err := s.acceptResponse(remote, own, response)
 	return opened, errors.Join(err, connection.SetDeadline(time.Time{}))
 }
 

@@ -62,6 +62,8 @@ type Config struct {
 	PrivateKey [32]byte
 	// Peers lists every validator by peer ID, including Self. An unused ID has the zero Peer.
 	Peers []Peer
+	// Versions defaults to wire.GetSupportedVersions.
+	Versions wire.VersionRange
 	// ListenAddress defaults to the address of Self in Peers.
 	ListenAddress string
 	// MaxDatagramBytes limits outbound UDP payloads. Zero selects DefaultDatagramBytes.
@@ -151,6 +153,7 @@ func listenAfter(config Config, previous *Transport) (*Transport, error) {
 }
 
 func completeConfig(config *Config) error {
+	config.Versions = cmp.Or(config.Versions, wire.GetSupportedVersions())
 	config.ReadInterval = cmp.Or(config.ReadInterval, defaultReadInterval)
 	if len(config.Peers) > 1<<16 || int(config.Self) >= len(config.Peers) {
 		return fmt.Errorf("transport: expected Self (%d) < len(Peers) (%d) <= 65536", config.Self, len(config.Peers))

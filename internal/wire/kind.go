@@ -1,9 +1,6 @@
 // Package wire defines the message and record kinds, and the primitives of their binary encodings.
 package wire
 
-// Version is the version of all messages between validators. The transport handshake checks it.
-const Version = 9
-
 // Kind is the first byte of a message. Each kind has a row in kindSpecs.
 type Kind uint8
 

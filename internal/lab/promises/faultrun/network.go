@@ -216,7 +216,7 @@ func (r *run) floodDatagrams(captured [][]byte, receiver int) (stop func()) {
 
 // drawMalformedDatagram returns an empty, short, handshake-sized, full or oversized datagram, mostly with a plausible header.
 func drawMalformedDatagram(random *rand.Rand, noise []byte, validatorCount int) []byte {
-	const handshakeBytes, packetTypeCount = 79, 5
+	const handshakeBytes, packetTypeCount = 81, 5
 	sizes := []int{0, random.IntN(32), handshakeBytes, handshakeBytes, random.IntN(1473), random.IntN(1473), 1473 + random.IntN(8000)}
 	size := sizes[random.IntN(len(sizes))]
 	if random.IntN(100) == 0 {
