@@ -130,7 +130,7 @@ func (d *Draft) encodeTable() []byte {
 	for _, report := range d.Reports {
 		table = wire.AppendUvarint(table, report.ClockMillis)
 		if d.UpgradesHeader {
-			table = wire.AppendUvarint(table, report.SteadyClockMillis)
+			table = wire.AppendUvarint(table, report.encodeSteadyField())
 		}
 	}
 	// A section reference is 0 followed by the section at its first use, then 1 + its index in the lane.
@@ -272,7 +272,7 @@ func readReports(members *membership.Configuration, reader *wire.Reader, hasStea
 	for _, report := range reports {
 		report.ClockMillis = reader.ReadUvarint()
 		if hasSteadyClocks {
-			report.SteadyClockMillis = reader.ReadUvarint()
+			report.decodeSteadyField(reader.ReadUvarint())
 		}
 	}
 	for laneIndex := range members.LaneCount {

@@ -35,7 +35,8 @@ func TestProvisionalEntriesAreEligibleAfterDecoding(t *testing.T) {
 		t.Helper()
 		proposal, err := f.verifyDraft(draft)
 		require.NoError(t, err)
-		require.Equal(t, []EligibleBatch{{ChainHeader: draft.Headers[0], IsEligible: isEligible, ProvisionalIndexes: provisionalIndexes}}, proposal.Eligible)
+		unconfirmed := slices.DeleteFunc(slices.Clone(provisionalIndexes), func(index int) bool { return voteCounts[index] > f.members.Parameters.FaultyCount })
+		require.Equal(t, []EligibleBatch{{ChainHeader: draft.Headers[0], IsEligible: isEligible, ProvisionalIndexes: provisionalIndexes, UnconfirmedIndexes: unconfirmed}}, proposal.Eligible)
 	}
 	draft.markProvisional(f.members, 0, nil)
 	requireTally([]bool{true, true, true, false, false}, 2)
@@ -48,6 +49,29 @@ func TestProvisionalEntriesAreEligibleAfterDecoding(t *testing.T) {
 		_, err = f.verifyDraft(draft)
 		require.ErrorContains(t, err, "decode proposal")
 	}
+}
+
+// R15: f reports with both a lock and CanLackVotes confirm no entry, and one further vote does.
+func TestFaultyReportsConfirmNoProvisionalEntry(t *testing.T) {
+	f := newFixture(t, 20, 1)
+	p, chain := f.members.Parameters, f.extendChain(nil, 0, 0, 2)
+	reports := make([]Report, p.Quorum)
+	for signer := range p.FaultyCount + 1 {
+		reports[signer].CanLackVotes = signer < p.FaultyCount
+		reports[signer].Lanes = []LaneReport{buildLaneReport(chain, LevelNone, func(_ *lane.Batch, index int) Level {
+			if signer < p.FaultyCount {
+				return LevelLock
+			}
+			return []Level{LevelNone, LevelVote}[index]
+		})}
+	}
+	draft := f.buildDraft(reports, chain)
+	draft.UpgradesHeader = true
+	draft.markProvisional(f.members, 0, nil)
+	proposal, err := f.verifyDraft(draft)
+	require.NoError(t, err)
+	require.Equal(t, []int{0, 1}, proposal.Eligible[0].ProvisionalIndexes)
+	require.Equal(t, []int{0}, proposal.Eligible[0].UnconfirmedIndexes)
 }
 
 func TestProvisionalPaymentsHaveLimit(t *testing.T) {

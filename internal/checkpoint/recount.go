@@ -26,7 +26,7 @@ type EligibleBatch struct {
 	IsEligible []bool // by entry index; nil if every entry is eligible
 	// ProvisionalIndexes ascend, and name the entries that are eligible only because the proposal lists them (R15).
 	ProvisionalIndexes []int
-	// UnconfirmedIndexes ascend, and name those of ProvisionalIndexes for which at most f reports have a vote.
+	// UnconfirmedIndexes ascend, and name those of ProvisionalIndexes for which at most f reports have a vote or can lack one.
 	UnconfirmedIndexes []int
 }
 
@@ -84,6 +84,7 @@ func recountEntries(members *membership.Configuration, draft *Draft) (Tally, err
 		return Tally{}, err
 	}
 	p, reportCount := &members.Parameters, len(draft.Reports)
+	complete, incompleteCount := countCompleteReports(draft, counts)
 	tally := Tally{IsLaneActive: make([]bool, members.LaneCount)}
 	var entryCounts []voteCount
 	var isEligible []bool
@@ -102,9 +103,6 @@ func recountEntries(members *membership.Configuration, draft *Draft) (Tally, err
 			isEligible[index] = draft.isEligibleByCount(p, entryCount)
 			if !isEligible[index] && listed.hasIndex(index) {
 				isEligible[index], batch.ProvisionalIndexes = true, append(batch.ProvisionalIndexes, index)
-				if int(entryCount.votes) <= p.FaultyCount {
-					batch.UnconfirmedIndexes = append(batch.UnconfirmedIndexes, index)
-				}
 			}
 			if isEligible[index] {
 				eligibleCount++
@@ -116,12 +114,29 @@ func recountEntries(members *membership.Configuration, draft *Draft) (Tally, err
 		if eligibleCount == 0 {
 			continue
 		}
+		if len(batch.ProvisionalIndexes) > 0 {
+			entryCounts = complete[headerIndex].countEntries(entryCounts[:0], header.PaymentCount)
+			batch.UnconfirmedIndexes = slices.DeleteFunc(slices.Clone(batch.ProvisionalIndexes), func(index int) bool {
+				return int(entryCounts[index].votes)+incompleteCount > p.FaultyCount
+			})
+		}
 		if eligibleCount < len(entryCounts) {
 			batch.IsEligible = slices.Clone(isEligible)
 		}
 		tally.Eligible = append(tally.Eligible, batch)
 	}
 	return tally, nil
+}
+
+// countCompleteReports takes the result of countBatches, and returns that of the reports without CanLackVotes, and the number of the others.
+func countCompleteReports(draft *Draft, counts []batchCount) (complete []batchCount, incompleteCount int) {
+	canLackVotes := func(report *SignedReport) bool { return report.CanLackVotes }
+	if len(draft.provisional) == 0 || !slices.ContainsFunc(draft.Reports, canLackVotes) {
+		return counts, 0
+	}
+	reports := slices.DeleteFunc(slices.Clone(draft.Reports), canLackVotes)
+	complete, _ = countBatches(&Draft{Headers: draft.Headers, Reports: reports}) // It has succeeded for all reports.
+	return complete, len(draft.Reports) - len(reports)
 }
 
 // countEntries appends the count of each of the batch's entryCount entries to buffer.

@@ -50,7 +50,9 @@ type LaneReport struct {
 type Report struct {
 	// ClockMillis counts for the checkpoint's time, and SteadyClockMillis for its time floor (R11).
 	ClockMillis, SteadyClockMillis uint64
-	Lanes                          []LaneReport
+	// CanLackVotes means that the reporter was vouched for, so an absent vote shows nothing (R15).
+	CanLackVotes bool
+	Lanes        []LaneReport
 }
 
 // SignedReport is an immutable report in its encoded form, with one section per lane.
@@ -59,13 +61,14 @@ type SignedReport struct {
 	ClockMillis uint64
 	// SteadyClockMillis is 0 in a report from a log record of version 1, whose signature omits the field.
 	SteadyClockMillis uint64
+	CanLackVotes      bool
 	Sections          []*Section
 	Signature         payment.Signature
 }
 
 // SignReport encodes and signs report as validator signer. Lanes that report omits are empty.
 func SignReport(members *membership.Configuration, keyring protocol.Keyring, signer protocol.ValidatorIndex, epoch uint64, report Report) *SignedReport {
-	signed := &SignedReport{Signer: signer, ClockMillis: report.ClockMillis, SteadyClockMillis: report.SteadyClockMillis, Sections: make([]*Section, members.LaneCount)}
+	signed := &SignedReport{Signer: signer, ClockMillis: report.ClockMillis, SteadyClockMillis: report.SteadyClockMillis, CanLackVotes: report.CanLackVotes, Sections: make([]*Section, members.LaneCount)}
 	for laneIndex := range signed.Sections {
 		var laneReport LaneReport
 		if laneIndex < len(report.Lanes) {
@@ -77,11 +80,22 @@ func SignReport(members *membership.Configuration, keyring protocol.Keyring, sig
 	return signed
 }
 
+func (r *SignedReport) encodeSteadyField() uint64 {
+	if r.CanLackVotes {
+		return r.SteadyClockMillis<<1 | 1
+	}
+	return r.SteadyClockMillis << 1
+}
+
+func (r *SignedReport) decodeSteadyField(field uint64) {
+	r.SteadyClockMillis, r.CanLackVotes = field>>1, field&1 != 0
+}
+
 func (r *SignedReport) getSignedDigest(network payment.NetworkID, epoch uint64) protocol.SignedDigest {
 	var storage [24 + 8*sha256.Size]byte
 	fields := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(storage[:0], epoch), r.ClockMillis)
-	if r.SteadyClockMillis != 0 {
-		fields = binary.BigEndian.AppendUint64(fields, r.SteadyClockMillis)
+	if field := r.encodeSteadyField(); field != 0 {
+		fields = binary.BigEndian.AppendUint64(fields, field)
 	}
 	for _, section := range r.Sections {
 		fields = append(fields, section.hash[:]...)
@@ -92,7 +106,7 @@ func (r *SignedReport) getSignedDigest(network payment.NetworkID, epoch uint64) 
 
 // appendTo appends every field except Signer, which is the sender of the message or the owner of the log.
 func (r *SignedReport) appendTo(buffer []byte) []byte {
-	buffer = wire.AppendUvarint(buffer, r.SteadyClockMillis)
+	buffer = wire.AppendUvarint(buffer, r.encodeSteadyField())
 	buffer = append(wire.AppendUvarint(buffer, r.ClockMillis), r.Signature[:]...)
 	for _, section := range r.Sections {
 		buffer = wire.AppendBytes(buffer, section.encoded)
@@ -101,9 +115,9 @@ func (r *SignedReport) appendTo(buffer []byte) []byte {
 }
 
 func readSignedReport(members *membership.Configuration, reader *wire.Reader, signer protocol.ValidatorIndex) *SignedReport {
-	steadyClockMillis := reader.ReadUvarint()
+	steadyField := reader.ReadUvarint()
 	report := readVersion1Report(members, reader, signer)
-	report.SteadyClockMillis = steadyClockMillis
+	report.decodeSteadyField(steadyField)
 	return report
 }
 

@@ -22,7 +22,7 @@ func (r *Replica) buildTimedReport(now time.Time) checkpoint.Report {
 	}
 	report := r.BuildReport(networkTime)
 	r.steadyClock.ObserveClock(now, report.ClockMillis)
-	report.SteadyClockMillis = r.steadyClock.ReadMillis(now)
+	report.SteadyClockMillis, report.CanLackVotes = r.steadyClock.ReadMillis(now), r.canLackVotes()
 	return report
 }
 

@@ -44,7 +44,7 @@ If it has X, run 2 is KB330. If none forms, one liar stops the network in run 2.
 A validator by whose clock a provisional entry has expired accepts it only if it has locked it, or over f reports of the proposal vote for it. It excludes nothing that R8 keeps: the checkpoint waits for more reports instead.
 
 *Wrong guess:* the rule gives up run 1, so it seemed to need a genesis that requires a register of every validator. It needs no agreement, because it only withholds a prepare vote.
-The four validators of run 1 have no register, or they would know that they are behind. So each validator applies the rule if it has one itself, and was not vouched for.
+The four validators of run 1 have no register, or they would know that they are behind. So each validator applies the rule if it has one itself.
 
 | Network | Result |
 |---|---|
@@ -53,4 +53,7 @@ The four validators of run 1 have no register, or they would know that they are 
 | Mixed, within the bound | A leader without a register can list the entry and fail its view. After two failed views, every other one retains no locks |
 | Mixed, after undetected rollbacks of over a fifth | A leader with a register that never locked the entry omits it. Earlier it retained a survivor's lock. That is KB1, and needs the payment to have expired too |
 
-Tests: the three `...WithRegisters` of `internal/replica/expiry_test.go`, and four mutations.
+*A review found a halt in the first version.* If operators vouch for only as many lost disks as the quorum lacks, the survivors without a lock rejected an expired final payment that the others would not give up.
+A report now states that its validator was vouched for, and counts like a vote. A request for approvals could not be that signal, because one liar could then switch the rule off.
+
+Tests: the four `...WithRegisters` of `internal/replica`, and six mutations.
