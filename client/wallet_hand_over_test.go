@@ -175,3 +175,14 @@ func TestUnprovenAccountHidesNoPaymentOfAnotherFile(t *testing.T) {
 		f.requireDebit(t, 351)
 	})
 }
+
+func TestFalseClaimOfASpendBlocksNoKeptSeries(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openUsedWallet(t, f.serveHonestly)
+		setKeepSigned(wallet, true)
+		requireSign(t, wallet, newLastingRequest(50, 1), 1)
+		wallet = f.reopenWallet(t, wallet, f.forgeSequence(2))
+		setKeepSigned(wallet, true)
+		requireSign(t, wallet, newLastingRequest(350, 2), 2)
+	})
+}
