@@ -91,12 +91,16 @@ func (c *Client) exchangeMessages(ctx context.Context, target string, body []byt
 	var content bytes.Buffer
 	content.Grow(int(min(max(response.ContentLength, 0), unthrottledBytes)) + bytes.MinRead)
 	throttled := &throttledBody{ReadCloser: response.Body, ctx: ctx, client: c, target: target}
-	if _, err := content.ReadFrom(io.LimitReader(throttled, maxResponseBytes+1)); err != nil {
+	maxBytes := maxResponseBytes
+	if strings.HasSuffix(target, governanceStatePath) {
+		maxBytes = MaxGovernanceBytes
+	}
+	if _, err := content.ReadFrom(io.LimitReader(throttled, int64(maxBytes)+1)); err != nil {
 		c.link.recordResponse(request.URL.Host, sendTime, headerTime, 0)
 		return nil, nil, cmp.Or(context.Cause(ctx), err)
 	}
-	if content.Len() > maxResponseBytes {
-		return nil, nil, fmt.Errorf("response exceeds %d bytes", maxResponseBytes)
+	if content.Len() > maxBytes {
+		return nil, nil, fmt.Errorf("response exceeds %d bytes", maxBytes)
 	}
 	isFromGateway := slices.ContainsFunc(gatewayFields, func(field []byte) bool { return bytes.Contains(content.Bytes(), field) })
 	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusAccepted {

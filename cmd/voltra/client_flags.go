@@ -42,11 +42,15 @@ func (f *clientFlags) addStateFlag(command *cobra.Command) {
 	command.Flags().StringVar(&f.statePath, "network-state", "", "file that keeps the verified changes of the validators (default $VOLTRA_NETWORK_STATE, or in the user's configuration directory)")
 }
 
-func (f *clientFlags) addFlags(command *cobra.Command, defaultTimeout time.Duration) {
+func (f *clientFlags) addGatewayFlags(command *cobra.Command, defaultTimeout time.Duration) {
 	f.addNetworkFlags(command)
 	f.addStateFlag(command)
 	command.Flags().StringSliceVar(&f.gateways, "gateway", nil, "base URL of a validator; repeat for failover (default $VOLTRA_GATEWAYS, separated by commas)")
 	command.Flags().DurationVar(&f.timeout, "timeout", defaultTimeout, "time to wait for the answer")
+}
+
+func (f *clientFlags) addFlags(command *cobra.Command, defaultTimeout time.Duration) {
+	f.addGatewayFlags(command, defaultTimeout)
 	command.Flags().BoolVar(&f.trustGateways, "trust-gateway", false, "accept outcomes without evidence; only for gateways that you operate")
 }
 

@@ -20,7 +20,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newDemoCommand())
 	root.AddCommand(newDevnetCommand())
-	root.AddCommand(newNodeCommand())
+	root.AddCommand(newNodeCommand(), newValidatorCommand())
 	root.AddCommand(newParamsCommand())
 	root.AddCommand(newGenesisCommand())
 	root.AddCommand(newKeyCommand(), newAccountCommand(), newPaymentCommand(), newReceiptCommand(), newWalletCommand())

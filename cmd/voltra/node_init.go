@@ -42,14 +42,15 @@ func newNodeInitCommand() *cobra.Command {
 	configuration := config.GetDefault()
 	flags := command.Flags()
 	directory := flags.String("dir", ".", "the `directory` for the files; no file is overwritten")
-	name := flags.String("name", "", "a label for the validator in the genesis")
+	name := flags.String("name", "", "a label for the validator")
 	address := flags.String("address", "", "the public `host:port` at which other validators reach this one, by UDP and TCP")
 	flags.StringVar(&configuration.API.ListenAddress, "api-address", configuration.API.ListenAddress, "the `host:port` on which the HTTP API listens")
 	flags.StringVar(&configuration.Storage.DataDirectory, "data-dir", configuration.Storage.DataDirectory, "the data `directory`, absolute or relative to --dir")
+	flags.StringSliceVar(&configuration.Transport.JoinURLs, "join-url", configuration.Transport.JoinURLs, "the API `URL` of a validator of the running network that this one joins; repeat it")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		host, port, _ := net.SplitHostPort(*address)
-		if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || host == "" || net.ParseIP(host).IsUnspecified() {
-			return cli.NewUsageError("--address is %q, expected the host:port at which other validators reach this one", *address)
+		if err := checkPeerAddress("--address", *address); err != nil {
+			return err
 		}
 		// Behind NAT the public address is not local, so the default is to listen on all interfaces.
 		if !net.ParseIP(host).IsLoopback() && host != "localhost" {
@@ -62,15 +63,26 @@ func newNodeInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		steps := "1. Send the descriptor to whoever runs 'voltra genesis create'.\n2. Save the genesis that you get back as %[4]s, with its accounts file beside it."
+		if len(configuration.Transport.JoinURLs) > 0 {
+			steps = "1. Save the network's genesis as %[4]s, with its accounts file beside it.\n2. Run 'voltra validator join --config %[2]s', unless you move a validator with its key."
+		}
 		return cli.Print(command, result, fmt.Sprintf(`Private key:    %s (back it up, and never share it)
 Configuration:  %s
 Descriptor:     %s
 
-1. Send the descriptor to whoever runs 'voltra genesis create'.
-2. Save the genesis that you get back as %s, with its accounts file beside it.
+`+steps+`
 3. Run 'voltra node run --config %[2]s'.`, result.KeyPath, result.ConfigPath, result.DescriptorPath, result.GenesisPath))
 	}
 	return command
+}
+
+func checkPeerAddress(name, address string) error {
+	host, port, _ := net.SplitHostPort(address)
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || host == "" || net.ParseIP(host).IsUnspecified() {
+		return cli.NewUsageError("%s is %q, expected the host:port at which other validators reach this one", name, address)
+	}
+	return nil
 }
 
 func isInsideDirectory(path, directory string) bool {

@@ -7,6 +7,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"voltra.dev/voltra/internal/governance"
+	"voltra.dev/voltra/payment"
 )
 
 // The paths of the governance.
@@ -25,8 +26,9 @@ type Governance interface {
 
 // EncodedGovernance is a governance state without a proof.
 type EncodedGovernance struct {
-	Checkpoint uint64 `json:"checkpoint"`
-	State      []byte `json:"state" doc:"See docs/formats/membership.md"`
+	NetworkID  payment.NetworkID `json:"network_id"`
+	Checkpoint uint64            `json:"checkpoint"`
+	State      []byte            `json:"state" doc:"See docs/formats/membership.md"`
 }
 
 // EncodedOperation is a signed governance operation.
@@ -36,7 +38,8 @@ type EncodedOperation struct {
 
 // QueuedOperation answers a valid operation.
 type QueuedOperation struct {
-	Checkpoint uint64 `json:"checkpoint" doc:"The checkpoint after which the operation was valid"`
+	NetworkID  payment.NetworkID `json:"network_id"`
+	Checkpoint uint64            `json:"checkpoint" doc:"The checkpoint after which the operation was valid"`
 }
 
 func (s *Server) registerGovernanceRoutes() {
@@ -52,7 +55,7 @@ func (s *Server) getGovernanceState(context.Context, *struct{}) (*bodyOutput[Enc
 	if state == nil || !s.config.Backend.IsReady() {
 		return nil, errNotReady
 	}
-	return &bodyOutput[EncodedGovernance]{EncodedGovernance{Checkpoint: number, State: state.Encode()}}, nil
+	return &bodyOutput[EncodedGovernance]{EncodedGovernance{NetworkID: state.Current.NetworkID, Checkpoint: number, State: state.Encode()}}, nil
 }
 
 func (s *Server) submitOperation(_ context.Context, input *struct{ Body EncodedOperation }) (*bodyOutput[QueuedOperation], *problem) {
@@ -66,5 +69,5 @@ func (s *Server) submitOperation(_ context.Context, input *struct{ Body EncodedO
 	if !s.config.Governance.SubmitOperation(input.Body.Operation) {
 		return nil, errOverloaded
 	}
-	return &bodyOutput[QueuedOperation]{QueuedOperation{Checkpoint: number}}, nil
+	return &bodyOutput[QueuedOperation]{QueuedOperation{NetworkID: state.Current.NetworkID, Checkpoint: number}}, nil
 }

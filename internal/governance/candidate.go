@@ -63,6 +63,13 @@ func readDescriptor(reader *wire.Reader) Descriptor {
 	return descriptor
 }
 
+// DecodeDescriptor is the inverse of Descriptor.AppendTo.
+func DecodeDescriptor(encoded []byte) (Descriptor, error) {
+	reader := wire.NewReader(encoded)
+	descriptor := readDescriptor(&reader)
+	return descriptor, reader.Finish()
+}
+
 // Validate checks the fields and the signature of d.
 func (d *Descriptor) Validate(network payment.NetworkID) error {
 	if len(d.Name) > MaxNameBytes || !utf8.ValidString(d.Name) || strings.ContainsFunc(d.Name, unicode.IsControl) {
@@ -110,11 +117,11 @@ func (s *State) dropUnscheduledCandidate(seatID membership.SeatID) {
 }
 
 func (s *State) replaceKeys(number uint64, operation *Operation) error {
-	seat, reader := s.FindSeat(operation.SeatID), wire.NewReader(operation.Body)
-	descriptor := readDescriptor(&reader)
+	seat := s.FindSeat(operation.SeatID)
+	descriptor, err := DecodeDescriptor(operation.Body)
 	switch s.dropUnscheduledCandidate(seat.SeatID); {
-	case reader.Finish() != nil:
-		return fmt.Errorf("decode descriptor: %w", wire.ErrMalformed)
+	case err != nil:
+		return fmt.Errorf("decode descriptor: %w", err)
 	case descriptor.SeatID != seat.SeatID:
 		return fmt.Errorf("descriptor is not signed for seat %d", seat.SeatID)
 	case s.findCandidateIndex(seat.SeatID) >= 0:

@@ -44,9 +44,14 @@ func computeGovernanceRoot(chunkHashes []byte) protocol.Hash {
 	return sha256.Sum256(append([]byte(governanceDomain), chunkHashes...))
 }
 
+// HashGovernance returns the GovernanceRoot of an encoded governance state.
+func HashGovernance(encoded []byte) protocol.Hash {
+	return computeGovernanceRoot(newGovernanceSnapshot(nil, encoded).chunkHashes)
+}
+
 // DecodeGovernance returns the governance state of header, after it has checked encoded against GovernanceRoot. For a zero root, encoded is empty.
 func DecodeGovernance(network *genesis.Genesis, header *Header, encoded []byte) (*governance.State, error) {
-	if root := computeGovernanceRoot(newGovernanceSnapshot(nil, encoded).chunkHashes); root != header.GovernanceRoot {
+	if root := HashGovernance(encoded); root != header.GovernanceRoot {
 		return nil, fmt.Errorf("governance state has root %x, expected %x as in header %d", root, header.GovernanceRoot, header.Number)
 	}
 	if len(encoded) == 0 {
