@@ -24,10 +24,10 @@ type membershipTerminal struct {
 	paid    []payment.Signed
 }
 
-func (f *membershipFixture) newTerminal() *membershipTerminal {
+func (f *membershipFixture) newTerminal(gateways ...string) *membershipTerminal {
 	network, err := client.LoadNetwork(f.GetManifest().GenesisPath)
 	require.NoError(f.t, err)
-	sdk, err := client.New(client.Config{Network: network, Gateways: f.urls, Timeout: f.retryTimeout})
+	sdk, err := client.New(client.Config{Network: network, Gateways: gateways, Timeout: f.retryTimeout})
 	require.NoError(f.t, err)
 	f.t.Cleanup(sdk.Close)
 	return &membershipTerminal{Client: sdk, fixture: f, network: network}

@@ -53,7 +53,8 @@ func newNodeInitCommand() *cobra.Command {
 			return err
 		}
 		// Behind NAT the public address is not local, so the default is to listen on all interfaces.
-		if !net.ParseIP(host).IsLoopback() && host != "localhost" {
+		// It is never empty, because a validator that has moved knows only its address in the genesis at first.
+		if configuration.Transport.ListenAddress = *address; !net.ParseIP(host).IsLoopback() && host != "localhost" {
 			configuration.Transport.ListenAddress = ":" + port
 		}
 		if err := configuration.Validate(); err != nil {

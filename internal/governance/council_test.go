@@ -96,8 +96,8 @@ func TestCouncilHasNoOtherAuthority(t *testing.T) {
 	seatMotion, councilMotion := c.proposeExpulsion(0, 9), c.proposeExpulsion(thirdMember, 8)
 	c.expectRejection(c.signAs(firstMember, governance.KindApprove, seatMotion), "which a seat has proposed")
 	c.expectRejection(c.signAs(1, governance.KindVeto, seatMotion), "has no veto")
-	c.expectRejection(c.signAs(firstMember, governance.KindVeto, councilMotion), "has no seat 10")
-	c.expectRejection(c.signAs(firstMember, governance.KindLeave, nil), "has no seat 10")
+	c.expectRejection(c.signAs(firstMember, governance.KindVeto, councilMotion), "council member 10 can only propose and approve")
+	c.expectRejection(c.signAs(firstMember, governance.KindLeave, nil), "council member 10 can only propose and approve")
 	c.expectRejection(c.signAs(firstMember, governance.KindPropose, newAppointment().Encode()), "only a seat can propose a council")
 	c.expectRejection(c.signWithKey(thirdMember, firstMember, governance.KindApprove, councilMotion), "is not signed by")
 

@@ -117,7 +117,9 @@ func (s *State) ApplyOperation(number uint64, encoded []byte) (*State, error) {
 		return nil, fmt.Errorf("operation kind %d is unknown", operation.Kind)
 	}
 	key, progress := s.findAuthor(operation)
-	if progress == nil {
+	if progress == nil && s.Council.FindMember(operation.SeatID) != nil {
+		return nil, fmt.Errorf("council member %d can only propose and approve motions", operation.SeatID)
+	} else if progress == nil {
 		return nil, fmt.Errorf("configuration %d has no seat %d", s.Current.Number, operation.SeatID)
 	}
 	if err := s.authenticateOperation(operation, key, progress.Counter); err != nil {
