@@ -11,6 +11,7 @@ import (
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/fencing"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -110,7 +111,7 @@ func (s *session) startWALWriter() *walWriter {
 func holdAnswers(actions *protocol.Actions) {
 	exempt := actions.Messages[:0]
 	for _, message := range actions.Messages {
-		switch wire.Kind(message.Payload[0]) {
+		switch replica.GetMessageKind(message.Payload) {
 		case wire.KindForward, wire.KindLaneShard, wire.KindSampleShard, wire.KindShard, wire.KindBatch, wire.KindCertificate, wire.KindBundleNotice, wire.KindBundle,
 			wire.KindBatchRequest, wire.KindCertificateRequest, wire.KindBundleRequest, wire.KindAttestationRequest, wire.KindProgressRequest, wire.KindReadPoll, wire.KindLease:
 			exempt = append(exempt, message)

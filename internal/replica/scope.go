@@ -97,6 +97,12 @@ func unwrapMessage(message []byte) (number uint64, content []byte, isScoped bool
 	return number, content, len(content) > 0 && isScopedKind[content[0]]
 }
 
+// GetMessageKind returns the kind of a message in a Supervisor's output, or of its content if it is scoped.
+func GetMessageKind(message []byte) wire.Kind {
+	_, content, _ := unwrapMessage(message)
+	return wire.Kind(content[0])
+}
+
 // importRecords returns records without the scoped ones of other configurations.
 func (s *scope) importRecords(records []protocol.Record) (imported []protocol.Record) {
 	for _, record := range records {
