@@ -71,7 +71,7 @@ func (s *Snapshot) BuildListing() *Listing {
 	}
 	for _, seat := range s.Seats {
 		listed := s.listValidator(&seat.Validator, "seated", seat.LeavingSince)
-		listed.WireVersion = s.Current.ProtocolVersion
+		listed.WireVersion = s.GetMaxVersion(&seat)
 		listing.Seats = append(listing.Seats, listed)
 	}
 	for _, candidate := range s.Candidates {
