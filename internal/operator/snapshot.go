@@ -102,7 +102,7 @@ func (s *Snapshot) findProgress(id membership.SeatID) *governance.Progress {
 func GetMotionID(network payment.NetworkID, operation *governance.Operation) string {
 	switch operation.Kind {
 	case governance.KindPropose:
-		return fmt.Sprintf("%x", [32]byte(governance.ComputeMotionID(network, operation)))
+		return payment.Hash(governance.ComputeMotionID(network, operation)).String()
 	case governance.KindApprove, governance.KindVeto:
 		return hex.EncodeToString(operation.Body)
 	default:
