@@ -6,27 +6,34 @@ import (
 	"strings"
 
 	"voltra.dev/voltra/internal/httplimit"
+	"voltra.dev/voltra/internal/httplimit/h2server"
 )
 
 func (s *Server) newLimiter(serveAdmitted http.HandlerFunc) *httplimit.Limiter {
 	return httplimit.New(httplimit.Config{
 		Limits: s.config.Limits, Logger: s.config.Logger, ReplyTimeout: replyTimeout, SubmissionPath: submitPath, SharedBodyPath: genesisPath,
-		ServeAdmitted: serveAdmitted, RejectRequest: s.rejectForMemory, RejectExcess: s.chooseFilterResponse, IsDeferrableQuery: s.isUnpaidSale,
-		OnAbort: func() { s.metrics.countProblem(errMemoryLimit) },
+		ServeAdmitted: serveAdmitted, RejectRequest: s.rejectForMemory, RejectExcess: s.rejectExcess, IsDeferrableQuery: s.isUnpaidSale,
+		RejectHeaders: s.rejectHeaders, OnAbort: func() { s.metrics.countProblem(errMemoryLimit) },
 	})
 }
 
-// headerProblems holds the answers by h2filter.GetRejectionStatus.
-var headerProblems = map[int]*problem{
-	http.StatusBadRequest:                  newProblem(http.StatusBadRequest, codeMalformed, "the request has a connection-specific header, which HTTP/2 forbids"),
-	http.StatusRequestHeaderFieldsTooLarge: newProblem(http.StatusRequestHeaderFieldsTooLarge, codeMalformed, "the request headers are over %d bytes", httplimit.MaxHeaderBytes),
+// headerRejections holds the answers of rejectHeaders, by status.
+var headerRejections = map[int]rejection{
+	http.StatusBadRequest:                  newRejection(newProblem(http.StatusBadRequest, codeMalformed, "the request has a connection-specific header, which HTTP/2 forbids")),
+	http.StatusRequestHeaderFieldsTooLarge: newRejection(newProblem(http.StatusRequestHeaderFieldsTooLarge, codeMalformed, "the request headers are over %d bytes", httplimit.MaxHeaderBytes)),
+}
+
+// rejectHeaders is httplimit.Config.RejectHeaders.
+func (s *Server) rejectHeaders(status int) *h2server.Response {
+	s.metrics.countProblem(headerRejections[status].problem)
+	return headerRejections[status].response
 }
 
 // rejectForMemory is httplimit.Config.RejectRequest.
-func (s *Server) rejectForMemory(writer http.ResponseWriter, request *http.Request, allowsBody bool) {
+func (s *Server) rejectForMemory(writer http.ResponseWriter, request *http.Request, canSend func(bodyBytes int) bool) {
 	s.applyCORS(writer, request)
 	clear(request.Header) // The rejection can wait for the client, and needs none of them.
-	if allowsBody {
+	if canSend(len(errMemoryLimit.body)) {
 		s.writeProblem(writer, errMemoryLimit)
 		return
 	}

@@ -4,6 +4,8 @@ import (
 	"net"
 	"net/http"
 	"slices"
+
+	"voltra.dev/voltra/internal/httplimit/h2server"
 )
 
 const maxMonitoringConnections = 64
@@ -20,7 +22,7 @@ var (
 
 // NewMonitoringServer returns the server for operators, and the limited listener that it must serve.
 // It shares no limit with the terminals, so it answers while they are at theirs.
-func (s *Server) NewMonitoringServer(listener net.Listener) (*http.Server, net.Listener) {
+func (s *Server) NewMonitoringServer(listener net.Listener) (*h2server.Server, net.Listener) {
 	limiter := s.newLimiter(func(writer http.ResponseWriter, request *http.Request) {
 		if path := request.URL.Path; slices.Contains(operatorPaths, path) || slices.Contains(sharedPaths, path) {
 			s.mux.ServeHTTP(writer, request)

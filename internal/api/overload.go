@@ -1,6 +1,7 @@
 package api
 
 import (
+	"maps"
 	"net/http"
 	"strconv"
 	"strings"
@@ -9,14 +10,14 @@ import (
 	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/httplimit"
-	"voltra.dev/voltra/internal/httplimit/h2filter"
+	"voltra.dev/voltra/internal/httplimit/h2server"
 	"voltra.dev/voltra/payment"
 )
 
-// rejection is a problem together with the form that the HTTP/2 filter writes.
+// rejection is a problem together with the form that the HTTP/2 server writes without a handler.
 type rejection struct {
 	*problem
-	response *h2filter.Response
+	response *h2server.Response
 }
 
 var (
@@ -26,9 +27,9 @@ var (
 )
 
 func newRejection(failure *problem) rejection {
-	header := failure.header.Clone()
-	describeBody(header, problemContentType, failure.body)
-	return rejection{failure, httplimit.NewFilterResponse(failure.Status, header, failure.body)}
+	header := http.Header{"Content-Type": {problemContentType}}
+	maps.Copy(header, failure.header)
+	return rejection{failure, httplimit.NewResponse(failure.Status, header, failure.body)}
 }
 
 func listOverloadRejections() (rejections []rejection) {
@@ -62,8 +63,8 @@ func (s *Server) chooseRejection() rejection {
 	return overloadRejections[s.rejectionIndex.Load()]
 }
 
-// chooseFilterResponse is httplimit.Config.RejectExcess. As in routeRequest, the rate limit comes first.
-func (s *Server) chooseFilterResponse(isWithinQuota bool) *h2filter.Response {
+// rejectExcess is httplimit.Config.RejectExcess. As in routeRequest, the rate limit comes first.
+func (s *Server) rejectExcess(isWithinQuota bool) *h2server.Response {
 	chosen := rateLimitRejection
 	if isWithinQuota {
 		chosen = s.chooseRejection()

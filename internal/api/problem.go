@@ -97,13 +97,9 @@ func (s *Server) writeProblem(writer http.ResponseWriter, failure *problem) {
 	writeBody(writer, failure.Status, problemContentType, failure.body)
 }
 
-func describeBody(header http.Header, contentType string, body []byte) {
-	header["Content-Type"] = []string{contentType}
-	header["Content-Length"] = []string{strconv.Itoa(len(body))} // timedWriter sends the headers before net/http knows it.
-}
-
 func writeBody(writer http.ResponseWriter, status int, contentType string, body []byte) {
-	describeBody(writer.Header(), contentType, body)
+	header := writer.Header()
+	header["Content-Type"], header["Content-Length"] = []string{contentType}, []string{strconv.Itoa(len(body))}
 	writer.WriteHeader(status)
 	_, _ = writer.Write(body) // A write fails only if the client has gone.
 }

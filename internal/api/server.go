@@ -20,7 +20,6 @@ import (
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/httplimit"
-	"voltra.dev/voltra/internal/httplimit/h2filter"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/trust"
@@ -148,10 +147,6 @@ func NewServer(configuration Config) *Server {
 
 // routeRequest applies the rate limits before any parsing.
 func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request) {
-	if failure := headerProblems[h2filter.GetRejectionStatus(request)]; failure != nil {
-		s.writeProblem(writer, failure)
-		return
-	}
 	if request.Method == http.MethodOptions && request.RequestURI == "*" { // Load balancers use it as a probe.
 		writer.Header().Set("Content-Length", "0")
 		writer.WriteHeader(http.StatusOK)
@@ -170,10 +165,6 @@ func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request)
 			s.paceRejection(request.Context())
 		}
 		s.writeProblem(writer, errRateLimited)
-		return
-	}
-	if h2filter.GetRejectionStatus(request) == http.StatusTooManyRequests {
-		s.writeProblem(writer, s.chooseRejection().problem)
 		return
 	}
 	s.setConfigurationHeader(writer)

@@ -11,7 +11,6 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,7 +21,7 @@ import (
 
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/gateway"
-	"voltra.dev/voltra/internal/httplimit/h2filter"
+	"voltra.dev/voltra/internal/httplimit/h2server"
 	"voltra.dev/voltra/payment"
 )
 
@@ -96,7 +95,7 @@ func encodeHTTP2Probe(t *testing.T, valueBytes int) string {
 	for _, field := range [][2]string{{":method", "GET"}, {":scheme", "http"}, {":path", "/livez"}, {"x", strings.Repeat("~", valueBytes)}} {
 		require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
 	}
-	framer, fragments := http2.NewFramer(output, nil), slices.Collect(slices.Chunk(block.Bytes(), h2filter.MaxFrameBytes))
+	framer, fragments := http2.NewFramer(output, nil), slices.Collect(slices.Chunk(block.Bytes(), h2server.MaxFrameBytes))
 	require.NoError(t, framer.WriteSettings())
 	require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, EndStream: true, BlockFragment: fragments[0], EndHeaders: len(fragments) == 1}))
 	for index, fragment := range fragments[1:] {
@@ -189,34 +188,25 @@ func TestClientAtItsMemoryLimitCanConnectAndPay(t *testing.T) {
 }
 
 func TestDefaultClientMemoryHoldsAFullConnectionOfSubmissions(t *testing.T) {
-	require.Less(t, maxConcurrentStreams*openPaymentBytes+1<<20, config.GetDefault().API.MaxClientMemoryMiB<<20)
+	require.Less(t, h2server.MaxStreamCount*openPaymentBytes+1<<20, config.GetDefault().API.MaxClientMemoryMiB<<20)
 }
 
 func TestUnreadOutputOfManyConnectionsIsBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const chunkBytes, chunkCount = 4096, 64
-		var flushingCount, acceptedBytes atomic.Int64
-		var remotes []io.Reader
-		for range 4 * maxFlushingConnections {
-			connection, remote := newCoalescingPipe()
-			connection.flushingCount, remotes = &flushingCount, append(remotes, remote)
-			go func() {
-				for index := range byte(chunkCount) {
-					count, _ := connection.Write(bytes.Repeat([]byte{index}, chunkBytes))
-					acceptedBytes.Add(int64(count))
-				}
-			}()
+		const connectionCount, maxReservedBytes, maxBytesPerConnection = 512, 1 << 20, 80 << 10
+		f := newFixture(nil)
+		f.headerMemory.maxTotal = maxReservedBytes
+		server, initialBytes := f.servePipes(t, 10_000), readLiveBytes()
+		for range connectionCount {
+			client := server.connectUnreadClient(1, 1<<20)
+			_ = client.framer.WriteWindowUpdate(0, 1<<20)
+			go client.writeRequests("GET", genesisPath, 1)
 			synctest.Wait()
 		}
-		require.LessOrEqual(t, acceptedBytes.Load(), int64(maxFlushingConnections*2*maxPendingBytes))
-		for _, remote := range remotes {
-			received := make([]byte, chunkCount*chunkBytes)
-			_, err := io.ReadFull(remote, received)
-			require.NoError(t, err)
-			require.True(t, slices.IsSorted(received))
-		}
-		synctest.Wait()
-		require.Zero(t, flushingCount.Load())
+		require.EqualValues(t, maxReservedBytes/2, f.headerMemory.GetTotal())
+		require.Less(t, readLiveBytes()-initialBytes, maxReservedBytes+connectionCount*maxBytesPerConnection)
+		time.Sleep(readTimeout + time.Second)
+		require.Zero(t, f.headerMemory.GetTotal()+f.queryMemory.GetTotal()+f.GetClientMemoryBytes())
 	})
 }
 

@@ -48,9 +48,6 @@ func runWithBothTransports(t *testing.T, test func(t *testing.T, sendRequest fun
 
 // KB214
 func TestConnectionClosedWithAnOpenStreamIsFreed(t *testing.T) {
-	if f := newFixture(nil); !usesTLSNextProto(f.NewHTTPServer(f)) {
-		t.Skip("without the build tag http2legacy, Go 1.27 keeps its idle timer")
-	}
 	runWithBothTransports(t, func(t *testing.T, sendRequest func(string) net.Conn) {
 		const connectionCount, maxBytesPerConnection = 1000, 4 << 10
 		initialBytes := readLiveBytes()

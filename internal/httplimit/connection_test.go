@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"sync"
 	"testing"
 	"testing/iotest"
@@ -18,53 +17,11 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-func newCoalescingPipe() (*bufferedConnection, net.Conn) {
+func newHTTP2Pipe() (*bufferedConnection, net.Conn) {
 	local, remote := net.Pipe()
 	connection := newBufferedConnection(local)
 	connection.isHTTP2.Store(true)
 	return connection, remote
-}
-
-func TestCoalescedWritesArriveInOrderBeforeClose(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		connection, remote := newCoalescingPipe()
-		received := make(chan []byte)
-		go func() {
-			content, _ := io.ReadAll(remote)
-			received <- content
-		}()
-		var expected []byte
-		for index := range 200 {
-			data := bytes.Repeat([]byte{byte(index)}, 50*index)
-			_, err := connection.Write(data)
-			require.NoError(t, err)
-			expected = append(expected, data...)
-		}
-		require.NoError(t, connection.Close())
-		require.True(t, bytes.Equal(expected, <-received))
-	})
-}
-
-func TestClientThatDoesNotReadBlocksWritesUntilTheTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		connection, _ := newCoalescingPipe()
-		start := time.Now()
-		var err error
-		var acceptedBytes, count int
-		for ; err == nil; acceptedBytes += count {
-			count, err = connection.Write(make([]byte, 1024))
-		}
-		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-		require.Equal(t, readTimeout, time.Since(start))
-		require.LessOrEqual(t, acceptedBytes, 2*maxPendingBytes)
-
-		connection, _ = newCoalescingPipe()
-		_, err = connection.Write([]byte{1})
-		require.NoError(t, err)
-		start = time.Now()
-		require.NoError(t, connection.Close())
-		require.Equal(t, closeTimeout, time.Since(start))
-	})
 }
 
 // pipeListener lets an http.Server run in virtual time.
@@ -131,7 +88,7 @@ func TestOnlyABusyConnectionIsReadAtIntervals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(nil)
 		f.submissions = make(chan gateway.Submission, busySubmissionCount)
-		connection, remote := newCoalescingPipe()
+		connection, remote := newHTTP2Pipe()
 		measureRead := func() time.Duration {
 			go func() { _, _ = remote.Write([]byte("ab")) }()
 			start := time.Now()
@@ -153,30 +110,11 @@ func TestOnlyABusyConnectionIsReadAtIntervals(t *testing.T) {
 	})
 }
 
-// The HTTP/2 server clears the deadline after each write, and crypto/tls ends it after the last one.
-func TestLaterDeadlineDoesNotAffectAcceptedOutput(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		connection, remote := newCoalescingPipe()
-		_, err := connection.Write([]byte("close_notify"))
-		require.NoError(t, err)
-		require.NoError(t, connection.SetWriteDeadline(time.Now()))
-		synctest.Wait()
-		go func() { _ = connection.Close() }()
-		content, _ := io.ReadAll(remote)
-		require.Equal(t, "close_notify", string(content))
-	})
-}
-
 func TestSlowReaderGetsAllOutput(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const totalBytes, chunkBytes = 4 * maxPendingBytes, 1024
-		connection, remote := newCoalescingPipe()
-		go func() {
-			for range totalBytes / chunkBytes {
-				_ = connection.SetWriteDeadline(time.Now().Add(readTimeout))
-				_, _ = connection.Write(make([]byte, chunkBytes))
-			}
-		}()
+		const totalBytes, chunkBytes = 256 << 10, 1024
+		connection, remote := newHTTP2Pipe()
+		go func() { _, _ = connection.Write(make([]byte, totalBytes)) }()
 		for index := range totalBytes / chunkBytes {
 			time.Sleep(readTimeout / 3)
 			_, err := io.ReadFull(remote, make([]byte, chunkBytes))

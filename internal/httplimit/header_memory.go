@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// maxHeaderMemoryBytes applies to the headers that no handler has yet.
+	// maxHeaderMemoryBytes applies to the headers that no handler has yet, and to the responses that have none any more.
 	maxHeaderMemoryBytes = 64 << 20
 	// A connection needs no reservation for unreservedInputBytes between two HTTP/1 requests.
 	unreservedInputBytes = 4 << 10
@@ -21,8 +21,8 @@ var errHeaderMemory = errors.New("incomplete headers exceed the client's share o
 // headerMemory is the reservation of a connection for its incomplete headers. Its preemption closes the connection.
 type headerMemory struct {
 	memory ClientReservation
-	// readAhead covers the undecoded HTTP/2 frames behind a backlog of queries.
-	readAhead ClientReservation
+	// output covers the HTTP/2 responses that wait for the client without their handlers.
+	output ClientReservation
 
 	mutex                 sync.Mutex
 	inputBytes            int
@@ -60,8 +60,8 @@ func (m *headerMemory) resetInput() {
 	m.inputBytes = 0
 }
 
-// reserveHeaderBlock is h2filter.Config.ReserveHeaderBlock.
-func (m *headerMemory) reserveHeaderBlock() error {
+// ReserveHeaderBlock implements h2server.Limits.
+func (m *headerMemory) ReserveHeaderBlock() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.isDisabled {
@@ -70,11 +70,18 @@ func (m *headerMemory) reserveHeaderBlock() error {
 	return m.reserveBytes(headerBlockBytes)
 }
 
-// reserveReadAhead is h2filter.Config.ReserveReadAhead.
-func (m *headerMemory) reserveReadAhead(capacityBytes int) bool {
+// ReleaseHeaderBlock implements h2server.Limits.
+func (m *headerMemory) ReleaseHeaderBlock() { m.memory.ReleaseAmount() }
+
+// ReserveOutput implements h2server.Limits.
+func (m *headerMemory) ReserveOutput(byteCount int) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return !m.isDisabled && m.readAhead.increaseAmount(max(capacityBytes-m.readAhead.getAmount(), 0))
+	increment := byteCount - m.output.getAmount()
+	if increment < 0 {
+		m.output.setAmount(byteCount)
+	}
+	return increment <= 0 || !m.isDisabled && m.output.increaseAmount(increment)
 }
 
 // disableReservations releases the memory of a closed connection, and reserves none later.
@@ -82,7 +89,7 @@ func (m *headerMemory) disableReservations() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.isStopped, m.isDisabled = true, true
-	m.readAhead.ReleaseAmount()
+	m.output.ReleaseAmount()
 	m.memory.ReleaseAmount()
 }
 

@@ -12,18 +12,14 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/config"
-	"voltra.dev/voltra/internal/httplimit/h2filter"
+	"voltra.dev/voltra/internal/httplimit/h2server"
 )
 
 const (
 	// MaxHeaderBytes holds the attestors parameter for 10,000 validators.
-	MaxHeaderBytes       = 64 << 10
-	maxConcurrentStreams = 16384
-	// receiveWindowBytes is the most that net/http allows for an HTTP/2 connection, and holds 10,000 payments. Go clients
-	// that exhaust the window wake all their waiting requests for each frame, and collapse.
-	receiveWindowBytes = 4<<20 - 1
-	readTimeout        = 10 * time.Second
-	idleTimeout        = 2 * time.Minute
+	MaxHeaderBytes = 64 << 10
+	readTimeout    = 10 * time.Second
+	idleTimeout    = 2 * time.Minute
 )
 
 // cacheControl keeps proxies and browsers from serving an old balance, outcome or 404.
@@ -35,18 +31,20 @@ type Config struct {
 	Logger *slog.Logger
 	// ReplyTimeout is how long a handler can take beyond Limits.MaxWaitMillis.
 	ReplyTimeout time.Duration
-	// SubmissionPath is the route whose excess requests the HTTP/2 filter rejects.
+	// SubmissionPath is the route whose excess requests get no handler over HTTP/2.
 	SubmissionPath string
 	// SharedBodyPath is a route whose responses all write the same slice, and so reserve no memory for it.
 	SharedBodyPath string
 	// ServeAdmitted serves a request that is within the memory limits.
 	ServeAdmitted http.HandlerFunc
-	// RejectRequest answers a request that is beyond them. It must write no body unless allowsBody is set.
-	RejectRequest func(writer http.ResponseWriter, request *http.Request, allowsBody bool)
-	// IsDeferrableQuery selects the GET requests that the HTTP/2 filter rejects while the gateway declines payments for the processors.
+	// RejectRequest answers a request that is beyond them. It must write a body only if canSend reports room for it.
+	RejectRequest func(writer http.ResponseWriter, request *http.Request, canSend func(bodyBytes int) bool)
+	// IsDeferrableQuery selects the GET requests that are rejected over HTTP/2 while the gateway declines payments for the processors.
 	IsDeferrableQuery func(path string) bool
-	// RejectExcess returns the answer of the HTTP/2 filter. isWithinQuota tells whether the client's request rate is.
-	RejectExcess func(isWithinQuota bool) *h2filter.Response
+	// RejectExcess returns the answer to those requests. isWithinQuota tells whether the client's request rate is.
+	RejectExcess func(isWithinQuota bool) *h2server.Response
+	// RejectHeaders is h2server.Limits.RejectHeaders.
+	RejectHeaders func(status int) *h2server.Response
 	// OnAbort is called for each request or connection that a memory limit ends.
 	OnAbort func()
 }
@@ -59,14 +57,10 @@ type Limiter struct {
 	config     Config
 	saturation saturation
 
-	paymentMemory, queryMemory, rejectionMemory, headerMemory, proxyHeaderMemory *PreemptiveLimit
+	paymentMemory, queryMemory, headerMemory, proxyHeaderMemory *PreemptiveLimit
 
 	clientMemory         *clientMemory
 	proxyConnectionCount atomic.Uint64
-	// flushingCount is bufferedConnection.flushingCount.
-	flushingCount atomic.Int64
-	// dispatchedBytes is dispatchBacklog.totalBytes.
-	dispatchedBytes atomic.Int64
 }
 
 // New returns a Limiter.
@@ -82,25 +76,15 @@ func New(configuration Config) *Limiter {
 		headerMemory:      NewPreemptiveLimit(maxHeaderMemoryBytes, limits.ClientSharePercent),
 		proxyHeaderMemory: NewPreemptiveLimit(maxHeaderMemoryBytes, limits.ClientSharePercent),
 		clientMemory:      newClientMemory(limits),
-		rejectionMemory:   NewPreemptiveLimit(maxRejectionMemoryBytes, limits.ClientSharePercent),
 	}
 }
 
 // NewHTTPServer returns a server for handler, which is l or wraps l. It speaks HTTP/1.1 and
-// HTTP/2, the latter also in cleartext with prior knowledge.
-func (l *Limiter) NewHTTPServer(handler http.Handler) *http.Server {
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
+// HTTP/2, the latter also in cleartext with prior knowledge. Its listener must come from LimitConnections.
+func (l *Limiter) NewHTTPServer(handler http.Handler) *h2server.Server {
 	maxWait := time.Duration(l.config.Limits.MaxWaitMillis) * time.Millisecond
-	server := &http.Server{
-		Handler:   handler,
-		Protocols: &protocols,
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxConcurrentStreams, MaxReceiveBufferPerConnection: receiveWindowBytes, WriteByteTimeout: readTimeout,
-			MaxDecoderHeaderTableSize: h2filter.HeaderTableBytes, MaxReadFrameSize: h2filter.MaxFrameBytes,
-		},
+	return h2server.NewServer(&http.Server{
+		Handler:        handler,
 		MaxHeaderBytes: MaxHeaderBytes,
 		ReadTimeout:    readTimeout, // It ends with the body, so it does not limit wait_ms.
 		WriteTimeout:   maxWait + l.config.ReplyTimeout + 2*readTimeout,
@@ -114,11 +98,8 @@ func (l *Limiter) NewHTTPServer(handler http.Handler) *http.Server {
 			}
 			return context.WithValue(ctx, connectionKey{}, buffered)
 		},
-		// Every well-formed request must reach the handler, which ends its part of the dispatchBacklog.
-		DisableGeneralOptionsHandler: true,
-	}
-	l.configureHTTP2(server)
-	return server
+		DisableGeneralOptionsHandler: true, // The limits apply to every request.
+	}, l.newHTTP2Limits)
 }
 
 // ServeHTTP implements http.Handler.
@@ -126,9 +107,7 @@ func (l *Limiter) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if connection := getConnection(request); connection != nil {
 		connection.requestCount.Add(1)
 		defer connection.requestCount.Add(-1)
-		if request.ProtoMajor == 2 {
-			connection.isHTTP2.Store(true)
-		} else {
+		if request.ProtoMajor != 2 {
 			connection.headers.resetInput()
 			// net/http keeps the last request line. A failure closes the connection.
 			_ = connection.memory.raiseEstimate(layerHTTP, len(request.Method)+len(request.RequestURI)-includedLineBytes)

@@ -2,8 +2,6 @@ package httplimit
 
 import (
 	"net"
-
-	"voltra.dev/voltra/internal/httplimit/h2filter"
 )
 
 // LimitConnections returns a listener that keeps at most maxConnections open, by the rules of connectionTable.
@@ -34,7 +32,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 // admitConnection returns nil if the client has no capacity for connection.
 func (l *limitedListener) admitConnection(connection net.Conn) *limitedConnection {
 	limiter, address, buffered := l.limiter, getIPAddress(connection.RemoteAddr()), newBufferedConnection(connection)
-	buffered.isProxy, buffered.dispatched.totalBytes, buffered.flushingCount = limiter.isTrustedProxy(address), &limiter.dispatchedBytes, &limiter.flushingCount
+	buffered.isProxy = limiter.isTrustedProxy(address)
 	entry, evicted := l.table.addConnection(evictableSocket{buffered}, getClientPrefix(address), buffered.isProxy)
 	if evicted != nil {
 		_ = evicted.Close() // The server's next read fails, and ends its requests.
@@ -52,12 +50,12 @@ func (l *limitedListener) admitConnection(connection net.Conn) *limitedConnectio
 	} else {
 		buffered.memory.setLimit(limiter.clientMemory, headers.client, abort, func() bool { return l.table.evictIdleSibling(entry) })
 	}
-	buffered.headers.memory, buffered.headers.readAhead = headers, headers
+	buffered.headers.memory, buffered.headers.output = headers, headers
 	if buffered.memory.raiseEstimate(layerSocket, connectionBytes) != nil {
 		l.table.removeConnection(entry)
 		return nil
 	}
-	return &limitedConnection{Connection: limiter.newFilter(buffered, buffered), buffered: buffered, table: l.table, entry: entry}
+	return &limitedConnection{bufferedConnection: buffered, table: l.table, entry: entry}
 }
 
 // evictableSocket is the socket of a connectionEntry.
@@ -71,17 +69,16 @@ func (s evictableSocket) Close() error {
 }
 
 type limitedConnection struct {
-	*h2filter.Connection
-	buffered *bufferedConnection
-	table    *connectionTable
-	entry    *connectionEntry
+	*bufferedConnection
+	table *connectionTable
+	entry *connectionEntry
 }
 
 // Read implements net.Conn.
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
-	count, err := c.Connection.Read(buffer)
+	count, err := c.bufferedConnection.Read(buffer)
 	c.entry.hasInput.Store(true)
-	if reserveErr := c.buffered.headers.recordInput(count); reserveErr != nil {
+	if reserveErr := c.headers.recordInput(count); reserveErr != nil {
 		return 0, reserveErr
 	}
 	return count, err
@@ -89,16 +86,15 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 
 // Close implements net.Conn.
 func (c *limitedConnection) Close() error {
-	c.buffered.headers.disableReservations()
-	c.buffered.dispatched.recordClose()
-	defer c.buffered.memory.releaseLayers()
+	c.headers.disableReservations()
+	defer c.memory.releaseLayers()
 	defer c.table.removeConnection(c.entry)
-	return c.Connection.Close()
+	return c.Conn.Close()
 }
 
 // CloseWrite lets net/http deliver an error response before it closes a connection with unread input.
 func (c *limitedConnection) CloseWrite() error {
-	if connection, isTCP := c.buffered.Conn.(*net.TCPConn); isTCP {
+	if connection, isTCP := c.Conn.(*net.TCPConn); isTCP {
 		return connection.CloseWrite()
 	}
 	return nil

@@ -1,8 +1,6 @@
 package httplimit
 
 import (
-	"net/http"
-	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,7 +58,7 @@ func TestClientWithoutWindowUpdatesGetsEveryStatusAfterTheTimeout(t *testing.T) 
 	})
 }
 
-func TestDisconnectionReleasesUndecodedQueries(t *testing.T) {
+func TestDisconnectionReleasesParkedResponses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(nil)
 		client := f.servePipes(t, 100).connectFrameClient(1, 1<<16)
@@ -99,23 +97,4 @@ func TestUnreadResponsesOfWaitsCanBePreempted(t *testing.T) {
 		}
 		require.Equal(t, slotCount, stalled.countOpenStreams()+other.countOpenStreams())
 	})
-}
-
-// observedFlusher calls onFlush instead of flushing.
-type observedFlusher struct {
-	http.ResponseWriter
-	onFlush func()
-}
-
-func (f observedFlusher) Flush() { f.onFlush() }
-
-// KB224. Handlers that start together all wait for the server to write their headers.
-func TestQueryIsUnwrittenWhileItsHeaderWaits(t *testing.T) {
-	for method, expected := range map[string]int64{http.MethodGet: 1, http.MethodPost: 0} {
-		connection, observed := newBufferedConnection(nil), int64(-1)
-		writer := observedFlusher{httptest.NewRecorder(), func() { observed = connection.unwrittenQueryCount.Load() }}
-		newStreamWriter(writer, httptest.NewRequest(method, "/", nil), connection).WriteHeader(http.StatusOK)
-		require.Equal(t, expected, observed, method)
-		require.Zero(t, connection.unwrittenQueryCount.Load())
-	}
 }

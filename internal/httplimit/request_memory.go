@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"voltra.dev/voltra/internal/httplimit/h2server"
 )
 
 // Every request reserves an estimate of its memory, from the start of its handler until its response is written.
@@ -13,15 +15,13 @@ const (
 	maxPaymentMemoryBytes = 128 << 20
 	// maxQueryMemoryBytes applies to every method but POST. A query has twice the stack of a submission, so it gets half the capacity.
 	maxQueryMemoryBytes = 64 << 20
-	// maxRejectionMemoryBytes applies to the requests that found no capacity there, until their rejection is written.
-	maxRejectionMemoryBytes = 64 << 20
 	// baseRequestBytes covers the stack and the state of a request with includedHeaderBytes of headers.
 	baseRequestBytes    = 16 << 10
 	includedHeaderBytes = 2 << 10
 	headerFieldBytes    = 64
 	// The first unconditionalResponseBytes of a response are counted, but also written without capacity.
 	unconditionalResponseBytes = 16 << 10
-	// abortTimeout is how long an aborted request may take to end before its connection is closed.
+	// abortTimeout is how long an aborted request may take to end before its connection is closed. That of HTTP/2 stays open.
 	abortTimeout = time.Second
 )
 
@@ -76,8 +76,8 @@ func (l *Limiter) serveWithinMemoryLimit(writer http.ResponseWriter, request *ht
 		open.memory.limit, class, clientBytes = l.paymentMemory, classPayment, openPaymentBytes
 	}
 	defer open.finishRequest()
-	if open.connection != nil && request.ProtoMajor == 2 {
-		open.ResponseWriter = newStreamWriter(writer, request, open.connection)
+	if request.ProtoMajor == 2 && request.Method != http.MethodPost {
+		_ = request.Body.Close() // No route reads it, and it would hold a part of the connection's receive window.
 	}
 	requestBytes := estimateRequestBytes(request)
 	clientBytes += requestBytes - baseRequestBytes
@@ -89,29 +89,17 @@ func (l *Limiter) serveWithinMemoryLimit(writer http.ResponseWriter, request *ht
 		defer l.clientMemory.releaseBytes(open.memory.client, class, clientBytes)
 		isAdmitted = open.reserveBytes(requestBytes)
 	}
-	hasMemory := isAdmitted
-	if !isAdmitted {
-		open.memory.limit = l.rejectionMemory
-		hasMemory = open.reserveBytes(requestBytes)
-	}
-	switch {
-	case open.connection == nil:
-	case hasMemory:
-		open.connection.dispatched.recordHandlerStart()
-	default:
-		// The server decodes a burst faster than it writes the rejections. This one stays in the dispatchBacklog, which pauses the decoding.
-		defer open.connection.dispatched.recordHandlerStart()
-		open.closeIfUnread()
-	}
 	if isAdmitted {
 		l.config.ServeAdmitted(open, request.WithContext(context.WithValue(ctx, openRequestKey{}, open)))
 		return
 	}
-	if request.ProtoMajor != 2 {
-		writer.Header().Set("Connection", "close") // The server would otherwise wait for the request body.
+	// No reservation covers the rejection, so it must not wait for a flow control window. Otherwise the memory of the connection covers it.
+	if stream, isStream := writer.(h2server.Stream); isStream {
+		l.config.RejectRequest(writer, request, stream.CanSend)
+		return
 	}
-	// A body could wait for the client's flow control window, behind the other bodies of this connection.
-	l.config.RejectRequest(open, request, open.connection == nil || (hasMemory && len(open.connection.writePermits) == 0))
+	writer.Header().Set("Connection", "close") // The server would otherwise wait for the request body.
+	l.config.RejectRequest(writer, request, func(int) bool { return true })
 }
 
 // getOpenRequest requires the context of a request that has passed ServeHTTP.
@@ -198,27 +186,15 @@ func (r *openRequest) abortRequest() {
 	if r.isFinished || r.abortTimer != nil {
 		return
 	}
-	// The reset of an HTTP/2 stream takes effect only once it is written. The timer also covers a failure to set a deadline.
-	r.abortTimer = time.AfterFunc(abortTimeout, r.closeConnection)
+	if stream, isStream := r.ResponseWriter.(h2server.Stream); isStream {
+		stream.ResetStream()
+		return
+	}
+	r.abortTimer = time.AfterFunc(abortTimeout, r.closeConnection) // It covers a failure to set a deadline.
 	controller, past := http.NewResponseController(r.ResponseWriter), time.Unix(1, 0)
 	_ = controller.SetWriteDeadline(past)
 	_ = controller.SetReadDeadline(past)
 	r.cancel(nil)
-}
-
-// closeIfUnread checks after each abortTimeout, until the request ends, that the client reads its responses.
-func (r *openRequest) closeIfUnread() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.isFinished {
-		return
-	}
-	r.abortTimer = time.AfterFunc(abortTimeout, func() {
-		if r.connection.isOutputBlocked() {
-			r.closeConnection()
-		}
-		r.closeIfUnread()
-	})
 }
 
 // closeConnection spares the connection of a trusted proxy, which carries the requests of other clients too.

@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"voltra.dev/voltra/internal/httplimit/h2server"
 )
 
 // addressedPipe is a pipe with an IP address as its remote address.
@@ -46,7 +48,7 @@ func (f *fixture) serveHandler(t *testing.T, maxConnections int, handler http.Ha
 }
 
 // startPipeServer serves wrapped, which accepts from listener.
-func startPipeServer(t *testing.T, server *http.Server, listener pipeListener, wrapped net.Listener) *pipeServer {
+func startPipeServer(t *testing.T, server *h2server.Server, listener pipeListener, wrapped net.Listener) *pipeServer {
 	go func() { _ = server.Serve(wrapped) }()
 	t.Cleanup(func() {
 		time.Sleep(time.Minute)
@@ -147,17 +149,15 @@ func TestOpenRequestsOfEveryRouteHaveBoundedMemory(t *testing.T) {
 		fields       []hpack.HeaderField
 		extraBytes   int
 	}{
-		"probe":             {method: "GET", path: "/livez"},
-		"unknown route":     {method: "GET", path: "/unknown"},
-		"redirect":          {method: "GET", path: "//livez"},
-		"query":             {method: "GET", path: "/v1/status"},
-		"scrape":            {method: "GET", path: "/metrics"},
-		"large response":    {method: "GET", path: "/openapi.json", extraBytes: 16 << 10},
-		"missing body":      {method: "POST", path: submitPath},
-		"large headers":     {method: "GET", path: "/livez", fields: slices.Repeat(largeField, 20), extraBytes: 55_000},
-		"held lookup":       {method: "GET", path: heldLookupPath, fields: slices.Repeat(largeField, 20), extraBytes: 40_000},
-		"excessive headers": {method: "GET", path: "/livez", fields: slices.Repeat(largeField, 30)},
-		"forbidden header":  {method: "GET", path: "/livez", fields: []hpack.HeaderField{{Name: "upgrade", Value: "x"}}},
+		"probe":          {method: "GET", path: "/livez"},
+		"unknown route":  {method: "GET", path: "/unknown"},
+		"redirect":       {method: "GET", path: "//livez"},
+		"query":          {method: "GET", path: "/v1/status"},
+		"scrape":         {method: "GET", path: "/metrics"},
+		"large response": {method: "GET", path: "/openapi.json", extraBytes: 16 << 10},
+		"missing body":   {method: "POST", path: submitPath},
+		"large headers":  {method: "GET", path: "/livez", fields: slices.Repeat(largeField, 20), extraBytes: 55_000},
+		"held lookup":    {method: "GET", path: heldLookupPath, fields: slices.Repeat(largeField, 20), extraBytes: 40_000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -175,10 +175,22 @@ func TestOpenRequestsOfEveryRouteHaveBoundedMemory(t *testing.T) {
 
 				require.NoError(t, errors.Join(flooding[0].socket.Close(), flooding[1].socket.Close()))
 				time.Sleep(time.Second)
-				require.Zero(t, f.paymentMemory.GetTotal()+f.queryMemory.GetTotal()+f.rejectionMemory.GetTotal())
+				require.Zero(t, f.paymentMemory.GetTotal()+f.queryMemory.GetTotal()+f.headerMemory.GetTotal())
 			})
 		})
 	}
+}
+
+func TestInvalidHeadersLeaveNoOpenRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newSmallMemoryFixture().servePipes(t, 100).connectFrameClient(1, 0)
+		for range 200 {
+			client.sendRequest(t, "GET", "/livez", slices.Repeat([]hpack.HeaderField{{Name: "x", Value: strings.Repeat("a", 3000)}}, 30)...)
+			client.sendRequest(t, "GET", "/livez", hpack.HeaderField{Name: "upgrade", Value: "x"})
+		}
+		require.Equal(t, map[string]int{"431": 200, "400": 200}, client.countStatuses())
+		require.Zero(t, client.countOpenStreams())
+	})
 }
 
 func TestStalledResponsesOfManyClientsLeaveMemoryForAnother(t *testing.T) {

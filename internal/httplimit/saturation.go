@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/admission"
+	"voltra.dev/voltra/internal/httplimit/h2server"
 	"voltra.dev/voltra/payment"
 )
 
@@ -52,7 +53,7 @@ func (c *bufferedConnection) isOverrun(now time.Time) bool {
 
 // rejectSubmission reports whether a submission must be rejected unread.
 func (c *bufferedConnection) rejectSubmission(observed *saturation, query string) bool {
-	now, share, openCount := time.Now(), 1.0, c.submissionCount.Load()+c.dispatched.countRequests()
+	now, share, openCount := time.Now(), 1.0, c.submissionCount.Load()
 	if IsLowPriority(query) {
 		if openCount >= busySubmissionCount && (observed.hasBacklog.Load() || c.input.getBacklogTime() > maxLowPriorityBacklogTime || c.wasOverrun(now)) {
 			return true
@@ -79,7 +80,9 @@ type Submission struct {
 func (l *Limiter) StartSubmission(request *http.Request) (passed Submission, isPassed bool) {
 	connection := getConnection(request)
 	if connection != nil {
-		if !connection.isFiltered.Load() && connection.rejectSubmission(&l.saturation, request.URL.RawQuery) {
+		_, isStream := getOpenRequest(request.Context()).ResponseWriter.(h2server.Stream)
+		isIntercepted := isStream && request.URL.Path == l.config.SubmissionPath && request.Header["Origin"] == nil
+		if !isIntercepted && connection.rejectSubmission(&l.saturation, request.URL.RawQuery) {
 			return Submission{}, false
 		}
 		connection.submissionCount.Add(1)

@@ -64,7 +64,7 @@ func TestOnlyDeclinesAtALimitForTheProcessorsCloseTheWindow(t *testing.T) {
 			{Overload: gateway.OverloadProcessors, IsAtLimit: true}, {Overload: gateway.OverloadProcessors}, {Overload: gateway.OverloadLanes, IsAtLimit: true},
 		} {
 			f := newFixture(nil)
-			connection, _ := newCoalescingPipe()
+			connection, _ := newHTTP2Pipe()
 			for range windowSlack + 1 {
 				require.Equal(t, "100", f.declineOver(connection, reply).Header().Get("Retry-After-Ms"))
 			}
@@ -83,7 +83,7 @@ func TestOnlyDeclinesAtALimitForTheProcessorsCloseTheWindow(t *testing.T) {
 func TestInvalidSubmissionsCloseTheirWindowDuringABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(nil)
-		connection, _ := newCoalescingPipe()
+		connection, _ := newHTTP2Pipe()
 		f.SetAdmission(admission.State{}, true)
 		for range windowSlack + 1 {
 			f.submitOver(connection, 1, []byte("{"))
@@ -96,7 +96,7 @@ func TestInvalidSubmissionsCloseTheirWindowDuringABacklog(t *testing.T) {
 
 func TestBacklogOfOneTickRejectsOnlyTheHedgesOfABusyConnection(t *testing.T) {
 	f := newFixture(nil)
-	connection, _ := newCoalescingPipe()
+	connection, _ := newHTTP2Pipe()
 	f.SetAdmission(admission.State{}, true)
 	require.False(t, connection.rejectSubmission(&f.saturation, "wait_ms=1&priority=low"))
 	connection.submissionCount.Store(busySubmissionCount)

@@ -25,6 +25,13 @@ const (
 
 var errServerFailed = errors.New("HTTP server failed")
 
+// httpServer has the methods of http.Server that serveHTTP calls.
+type httpServer interface {
+	Serve(net.Listener) error
+	Shutdown(context.Context) error
+	Close() error
+}
+
 // startServers starts the API and, if they are configured, the monitoring listener and pprof. A later failure of one is passed to fail.
 func (n *node) startServers(fail context.CancelCauseFunc) (stop func(), err error) {
 	var handler http.Handler = n.server
@@ -43,9 +50,11 @@ func (n *node) startServers(fail context.CancelCauseFunc) (stop func(), err erro
 	stop = func() { stopServing(); stopReloading(); runningServer.Store(nil) }
 	for _, optional := range []struct {
 		key, address string
-		newServer    func(net.Listener) (*http.Server, net.Listener)
+		newServer    func(net.Listener) (httpServer, net.Listener)
 	}{
-		{"monitoring.listen_address", n.options.Config.Monitoring.ListenAddress, n.server.NewMonitoringServer},
+		{"monitoring.listen_address", n.options.Config.Monitoring.ListenAddress, func(listener net.Listener) (httpServer, net.Listener) {
+			return n.server.NewMonitoringServer(listener)
+		}},
 		{"runtime.pprof_address", n.options.Config.Runtime.PprofAddress, newPprofServer},
 	} {
 		if optional.address == "" {
@@ -62,7 +71,7 @@ func (n *node) startServers(fail context.CancelCauseFunc) (stop func(), err erro
 	return stop, nil
 }
 
-func newPprofServer(listener net.Listener) (*http.Server, net.Listener) {
+func newPprofServer(listener net.Listener) (httpServer, net.Listener) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
@@ -105,7 +114,7 @@ func (n *node) computeConnectionLimit() int {
 	return min(limit, available)
 }
 
-func serveHTTP(server *http.Server, listener net.Listener, fail context.CancelCauseFunc) (stop func()) {
+func serveHTTP(server httpServer, listener net.Listener, fail context.CancelCauseFunc) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)

@@ -15,7 +15,9 @@ import (
 // startHTTP2Server returns a server on loopback, whose client speaks only HTTP/2.
 func (f *fixture) startHTTP2Server(t *testing.T, handler http.Handler, usesTLS bool) *httptest.Server {
 	server := httptest.NewUnstartedServer(nil)
-	server.Config, server.Listener, server.EnableHTTP2 = f.NewHTTPServer(handler), f.LimitConnections(server.Listener, 8), true
+	limited := f.NewHTTPServer(handler)
+	t.Cleanup(func() { require.NoError(t, limited.Close()) })
+	server.Config, server.Listener, server.EnableHTTP2 = limited.Server, f.LimitConnections(server.Listener, 8), true
 	if usesTLS {
 		server.StartTLS()
 	} else {
@@ -51,7 +53,7 @@ func fetchAnswer(t *testing.T, server *httptest.Server, method, target string, h
 	return httpAnswer{response.StatusCode, response.Header, string(body)}
 }
 
-func TestFilterRejectsExcessSubmissionsAsTheHandlerDoes(t *testing.T) {
+func TestExcessSubmissionsGetTheHandlersAnswerWithoutAHandler(t *testing.T) {
 	for name, usesTLS := range map[string]bool{"cleartext": false, "TLS": true} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(nil)
@@ -66,20 +68,17 @@ func TestFilterRejectsExcessSubmissionsAsTheHandlerDoes(t *testing.T) {
 				setBlocked(getConnection(request), isBlocked.Load())
 				f.ServeHTTP(writer, request)
 			}), usesTLS)
-			isFiltered := !usesTLS || usesTLSNextProto(f.NewHTTPServer(f))
 			sendRequest := func(method, target string, header http.Header) httpAnswer {
 				return fetchAnswer(t, server, method, target, header, bytes.NewReader([]byte("{")))
 			}
 
 			const requestCount = 100
-			expected := sendRequest("POST", "/v1/payments", http.Header{})
+			expected := sendRequest("POST", "/v1/voids", http.Header{})
 			require.Equal(t, http.StatusTooManyRequests, expected.status)
 			for range requestCount - 1 {
 				require.Equal(t, expected, sendRequest("POST", "/v1/payments?wait_ms=1", http.Header{}))
 			}
-			if isFiltered {
-				require.Less(t, handledCount.Load(), int64(5))
-			}
+			require.EqualValues(t, 1, handledCount.Load())
 			require.Contains(t, sendRequest("GET", "/metrics", http.Header{}).body, `{code="overloaded"} 100`+"\n")
 
 			const origin = "https://shop.example"
@@ -96,7 +95,7 @@ func TestFilterRejectsExcessSubmissionsAsTheHandlerDoes(t *testing.T) {
 	}
 }
 
-func TestFilterChargesThePaymentQuota(t *testing.T) {
+func TestInterceptedSubmissionsAreChargedToThePaymentQuota(t *testing.T) {
 	f := newFixture(nil)
 	const quotaSize = 10
 	f.PaymentQuota = NewQuota(quotaSize, quotaSize, 100)
@@ -105,6 +104,7 @@ func TestFilterChargesThePaymentQuota(t *testing.T) {
 		setBlocked(getConnection(request), true)
 		f.ServeHTTP(writer, request)
 	}), false)
+	fetchAnswer(t, server, http.MethodGet, "/livez", http.Header{}, nil)
 	for index := range 2 * quotaSize {
 		body := fetchAnswer(t, server, http.MethodPost, submitPath, http.Header{}, nil).body
 		require.Contains(t, body, []string{"overloaded", "rate_limited"}[index/quotaSize])

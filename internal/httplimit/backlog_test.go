@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,9 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"voltra.dev/voltra/internal/httplimit/h2server"
 )
 
-func TestQueuedResponseKeepsItsContentLength(t *testing.T) {
+func TestHTTP2ResponseHasAContentLength(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		response, err := newFixture(nil).startPipeServer(t, true).Post("http://validator"+submitPath, jsonContentType, bytes.NewReader([]byte("{")))
 		require.NoError(t, err)
@@ -24,35 +25,6 @@ func TestQueuedResponseKeepsItsContentLength(t *testing.T) {
 		require.NoError(t, errors.Join(err, response.Body.Close()))
 		require.Contains(t, string(body), "malformed_payment")
 		require.EqualValues(t, len(body), response.ContentLength)
-	})
-}
-
-// slowWriter calls flush instead of sending the headers.
-type slowWriter struct {
-	http.ResponseWriter
-	flush func()
-}
-
-func (w slowWriter) Flush() { w.flush() }
-
-func writeSlowly(connection *bufferedConnection, flush func()) {
-	writer := queuedWriter{ResponseWriter: slowWriter{httptest.NewRecorder(), flush}, connection: connection}
-	writer.WriteHeader(http.StatusOK)
-}
-
-func TestQueuedResponsesStopTheInputOfTheirConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		connection, remote := newCoalescingPipe()
-		for index := range time.Duration(maxQueuedResponses + 3) {
-			go writeSlowly(connection, func() { time.Sleep((index + 1) * time.Second) })
-		}
-		go func() { _, _ = remote.Write([]byte{1}) }()
-		synctest.Wait()
-		start := time.Now()
-		_, err := connection.Read(make([]byte, 1))
-		require.NoError(t, err)
-		require.Equal(t, 3*time.Second, time.Since(start))
-		time.Sleep(maxQueuedResponses * time.Second)
 	})
 }
 
@@ -75,14 +47,14 @@ func TestClientThatDoesNotReadItsResponsesIsDisconnected(t *testing.T) {
 		}
 		require.ErrorIs(t, err, io.ErrClosedPipe)
 		require.LessOrEqual(t, time.Since(start), readTimeout)
-		require.Less(t, requestCount, uint32(maxConcurrentStreams/4))
+		require.Less(t, requestCount, uint32(h2server.MaxStreamCount/4))
 	})
 }
 
 func TestInputBacklogRejectsOnlyItsHTTP2ConnectionUntilItDrains(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(nil)
-		connection, remote := newCoalescingPipe()
+		connection, remote := newHTTP2Pipe()
 		go func() { _, _ = remote.Write(make([]byte, 3*connection.reader.Size()+1)) }()
 		readBuffer := func(byteCount int) {
 			_, err := io.ReadFull(connection, make([]byte, byteCount))
@@ -98,7 +70,7 @@ func TestInputBacklogRejectsOnlyItsHTTP2ConnectionUntilItDrains(t *testing.T) {
 		expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusTooManyRequests, "overloaded")
 		connection.isHTTP2.Store(false)
 		expectProblem(t, f.submitOver(connection, 1, []byte("{")), http.StatusBadRequest, "malformed_payment")
-		other, _ := newCoalescingPipe()
+		other, _ := newHTTP2Pipe()
 		expectProblem(t, f.submitOver(other, 2, []byte("{")), http.StatusBadRequest, "malformed_payment")
 		readBuffer(1)
 		expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusBadRequest, "malformed_payment")

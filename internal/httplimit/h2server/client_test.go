@@ -1,4 +1,4 @@
-package h2filter
+package h2server
 
 import (
 	"bytes"
@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// The filter answers requests for excessPath with status 429. The handler answers all requests with status 200.
+	// testLimits intercepts the requests for excessPath with status 429. The handler answers all requests with status 200.
 	excessPath         = "/excess"
 	testMaxHeaderBytes = 8 << 10
 	testTimeout        = 30 * time.Second
@@ -27,74 +27,54 @@ const (
 
 var rejectionBody = strings.Repeat("r", 1000)
 
-// serverRejectionBodies holds what the server answers without the filter.
-var serverRejectionBodies = map[int]string{http.StatusRequestHeaderFieldsTooLarge: "<h1>HTTP Error 431</h1><p>Request Header Field(s) Too Large</p>"}
+// testLimits grants all memory, and answers invalid headers as net/http does.
+type testLimits struct{}
 
-func newTestConnection(connection net.Conn) *Connection {
-	rejection := NewResponse(http.StatusTooManyRequests, http.Header{"Retry-After": {"1"}}, []byte(rejectionBody))
-	return NewConnection(connection, Config{
-		MaxHeaderBytes:     testMaxHeaderBytes,
-		OnPreface:          func() {},
-		ReserveHeaderBlock: func() error { return nil },
-		ReleaseHeaderBlock: func() {},
-		ReserveBuffers:     func(int) error { return nil },
-		HasBacklog:         func() bool { return false },
-		OnRequest:          func(uint32) {},
-		IsExcess:           func(request *http2.MetaHeadersFrame) bool { return request.PseudoValue("path") == excessPath },
-		ChooseResponse:     func() *Response { return rejection },
-	})
+func (testLimits) ReserveHeaderBlock() error { return nil }
+func (testLimits) ReleaseHeaderBlock()       {}
+func (testLimits) ReserveBuffers(int) error  { return nil }
+func (testLimits) ReserveOutput(int) bool    { return true }
+
+func (testLimits) InterceptRequest(request *http2.MetaHeadersFrame) *Response {
+	if request.PseudoValue("path") != excessPath {
+		return nil
+	}
+	return NewResponse(http.StatusTooManyRequests, http.Header{"Retry-After": {"1"}}, []byte(rejectionBody))
 }
 
-type filteredListener struct{ net.Listener }
-
-func (l filteredListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	return newTestConnection(connection), err
+func (testLimits) RejectHeaders(status int) *Response {
+	return NewResponse(status, nil, []byte("<h1>HTTP Error 431</h1><p>Request Header Field(s) Too Large</p>"))
 }
 
-// echoRequest responds with the number of bytes in the parameter size, or else with the request's X-Value header, body and trailer.
+// echoRequest responds with the number of bytes in the parameter size, or else with the request's X-Value header and body.
 func echoRequest(writer http.ResponseWriter, request *http.Request) {
-	if status := GetRejectionStatus(request); status == http.StatusTooManyRequests {
-		writer.WriteHeader(http.StatusAccepted) // Tests can tell this answer from the filter's.
-		return
-	} else if status != 0 {
-		writer.WriteHeader(status)
-		_, _ = io.WriteString(writer, serverRejectionBodies[status])
-		return
+	if request.URL.Path == "/panic" {
+		panic("test")
 	}
 	body, _ := io.ReadAll(request.Body)
-	body = fmt.Appendf(nil, "%s|%s|%s", request.Header.Get("X-Value"), body, request.Trailer.Get("X-Value"))
+	body = fmt.Appendf(nil, "%s|%s", request.Header.Get("X-Value"), body)
 	if size, err := strconv.Atoi(request.URL.Query().Get("size")); err == nil {
 		body = make([]byte, size)
 	}
 	_, _ = bytes.NewReader(body).WriteTo(writer)
 }
 
-// useExtensionServer selects the server of x/net instead of the one that net/http bundles.
-//
-//nolint:staticcheck // Package api uses this deprecated server.
-func useExtensionServer(server *http.Server) {
-	_ = http2.ConfigureServer(server, nil) // It fails only for a server.TLSConfig with unsuitable cipher suites.
-}
-
-func startServer(t *testing.T, isFiltered bool, options ...func(*http.Server)) *httptest.Server {
-	server := httptest.NewUnstartedServer(http.HandlerFunc(echoRequest))
-	server.Config.Protocols = new(http.Protocols)
-	server.Config.Protocols.SetHTTP1(true)
-	server.Config.Protocols.SetUnencryptedHTTP2(true)
-	server.Config.MaxHeaderBytes, server.Config.ErrorLog = testMaxHeaderBytes, log.New(io.Discard, "", 0)
-	server.Config.HTTP2 = &http.HTTP2Config{
-		MaxDecoderHeaderTableSize: HeaderTableBytes, MaxReadFrameSize: MaxFrameBytes, MaxReceiveBufferPerConnection: initialWindowBytes,
+// startServer returns a nil Server if isReference selects the HTTP/2 server of net/http.
+func startServer(t testing.TB, isReference bool) (*httptest.Server, *Server) {
+	listening := httptest.NewUnstartedServer(http.HandlerFunc(echoRequest))
+	base := listening.Config
+	base.MaxHeaderBytes, base.ErrorLog, base.DisableGeneralOptionsHandler = testMaxHeaderBytes, log.New(io.Discard, "", 0), true
+	base.ReadTimeout, base.WriteTimeout, base.IdleTimeout = testTimeout, testTimeout, testTimeout
+	defer listening.Start()
+	if isReference {
+		base.Protocols, base.HTTP2 = new(http.Protocols), &http.HTTP2Config{MaxReadFrameSize: MaxFrameBytes}
+		base.Protocols.SetUnencryptedHTTP2(true)
+		t.Cleanup(func() { _ = base.Close() }) // listening.Close would wait for 1 s after each connection error.
+		return listening, nil
 	}
-	if isFiltered {
-		server.Listener = filteredListener{server.Listener}
-	}
-	for _, applyOption := range options {
-		applyOption(server.Config)
-	}
-	server.Start()
-	t.Cleanup(func() { _ = server.Config.Close() }) // server.Close would wait for 1 s after each connection error.
-	return server
+	server := NewServer(base, func(net.Conn) Limits { return testLimits{} })
+	t.Cleanup(func() { _ = server.Close() })
+	return listening, server
 }
 
 type streamResult struct {
@@ -106,7 +86,7 @@ type streamResult struct {
 type testClient struct {
 	*http2.Framer
 	t          *testing.T
-	server     *httptest.Server
+	server     *Server
 	connection net.Conn
 	encoder    *hpack.Encoder // writes to block
 	block      bytes.Buffer
@@ -118,10 +98,10 @@ type testClient struct {
 	goAwayCode                          string
 }
 
-// connectClient returns after a first response from the server, which the filter waits for.
-func connectClient(t *testing.T, isFiltered bool, windowIncrement int, options ...func(*http.Server)) *testClient {
-	server := startServer(t, isFiltered, options...)
-	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", server.Listener.Addr().String())
+// connectClient returns after a first response.
+func connectClient(t *testing.T, isReference bool, windowIncrement int) *testClient {
+	listening, server := startServer(t, isReference)
+	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", listening.Listener.Addr().String())
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	require.NoError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
@@ -129,7 +109,7 @@ func connectClient(t *testing.T, isFiltered bool, windowIncrement int, options .
 		Framer: http2.NewFramer(connection, connection), t: t, server: server, connection: connection, nextStreamID: 1,
 		results: map[uint32]streamResult{}, sendWindowBytes: initialWindowBytes, receiveWindowBytes: initialWindowBytes,
 	}
-	c.encoder, c.ReadMetaHeaders, c.AllowIllegalWrites = hpack.NewEncoder(&c.block), hpack.NewDecoder(HeaderTableBytes, nil), true
+	c.encoder, c.ReadMetaHeaders, c.AllowIllegalWrites = hpack.NewEncoder(&c.block), hpack.NewDecoder(headerTableBytes, nil), true
 	c.sendBytes([]byte(http2.ClientPreface))
 	c.changeSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 30})
 	c.growWindow(windowIncrement)
@@ -215,7 +195,7 @@ func (c *testClient) readUntil(isDone func() bool) {
 		require.NoError(c.t, err)
 		c.handleFrame(frame)
 		require.GreaterOrEqual(c.t, c.receiveWindowBytes, 0)
-		require.LessOrEqual(c.t, c.sendWindowBytes, initialWindowBytes)
+		require.LessOrEqual(c.t, c.sendWindowBytes, receiveWindowBytes)
 	}
 }
 

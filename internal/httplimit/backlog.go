@@ -2,24 +2,9 @@ package httplimit
 
 import (
 	"io"
-	"net/http"
 	"sync/atomic"
 	"time"
 )
-
-// queuedWriter waits until the HTTP/2 server has written the headers of a response, and counts it as queued until then.
-type queuedWriter struct {
-	http.ResponseWriter
-	connection *bufferedConnection
-}
-
-// WriteHeader implements http.ResponseWriter.
-func (w *queuedWriter) WriteHeader(status int) {
-	w.ResponseWriter.WriteHeader(status)
-	w.connection.addQueuedResponses(1)
-	defer w.connection.addQueuedResponses(-1)
-	_ = http.NewResponseController(w.ResponseWriter).Flush() // If it fails, so does the write of the body.
-}
 
 // backlogReader measures for how long the input of a socket has arrived faster than it is processed: the time since
 // the last read that did not fill its buffer. Reading an empty socket blocks, so the time in Read is subtracted.
