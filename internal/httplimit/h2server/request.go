@@ -122,6 +122,7 @@ func (s *stream) startHandler(frame *http2.MetaHeadersFrame) error {
 }
 
 func (w *responseWriter) runHandler(request *http.Request, startingBytes int) {
+	growStack(0)
 	c := w.stream.connection
 	c.mutex.Lock()
 	if c.startingBytes -= startingBytes; c.startingBytes == 0 {
@@ -131,6 +132,14 @@ func (w *responseWriter) runHandler(request *http.Request, startingBytes int) {
 	defer w.finishHandler()
 	c.server.handler.ServeHTTP(w, request)
 	w.WriteHeader(http.StatusOK)
+}
+
+// growStack gives its goroutine the 8 KiB of stack that every handler needs. Later, the runtime would have to relocate 15 frames instead of 2.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [4 << 10]byte
+	return frame[index]
 }
 
 func (w *responseWriter) finishHandler() {
