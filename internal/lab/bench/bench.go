@@ -46,6 +46,8 @@ type Options struct {
 	GeneratorProfilePath string
 	AuditLimit           int
 	UsesSDK              bool
+	// ValidatorCoreCount, unless it is 0, confines the validators to that many cores, and the generator to the others.
+	ValidatorCoreCount int
 	// EtcdEndpoints, unless it is empty, gives each validator a fencing register in that cluster.
 	EtcdEndpoints []string
 	// CreatedWalletCount of the wallets are not in the genesis; see package prefill.
@@ -67,6 +69,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.ProfilePath, "cpu-profile", o.ProfilePath, "write a CPU profile of one honest validator to `FILE`, and its heap profile to FILE.heap")
 	flags.StringVar(&o.GeneratorProfilePath, "generator-profile", o.GeneratorProfilePath, "write the same profiles of the load generator to `FILE`")
 	flags.BoolVar(&o.UsesSDK, "sdk", o.UsesSDK, "send every payment through the Go SDK, as runs with tills or a trace do; it falls behind in an overload")
+	flags.IntVar(&o.ValidatorCoreCount, "validator-cores", o.ValidatorCoreCount, "confine the validators to this many cores, and the generator to the others (default: all share all)")
 	flags.StringSliceVar(&o.EtcdEndpoints, "etcd", o.EtcdEndpoints, "give each validator a fencing register in the etcd cluster at these `URLs`")
 	flags.IntVar(&o.CreatedWalletCount, "created-wallets", o.CreatedWalletCount, "number of wallets, out of --wallets, that payments create before the run")
 	flags.Float64Var(&o.NewAccountPercent, "new-account-percent", o.NewAccountPercent, "share of the payments that create an account")
@@ -128,7 +131,12 @@ func (b *Benchmark) Run(ctx context.Context, executable string) (summary *Summar
 	if err := errors.Join(os.MkdirAll(directory, 0o755), conditions.Save(conditionsPath)); err != nil {
 		return nil, err
 	}
-	network, err := b.startValidators(ctx, executable, filepath.Join(directory, "network"), conditionsPath)
+	var network *devnet.Devnet
+	restoreAffinity, err := monitor.StartConfined(b.options.ValidatorCoreCount, func() (err error) {
+		network, err = b.startValidators(ctx, executable, filepath.Join(directory, "network"), conditionsPath)
+		return err
+	})
+	defer restoreAffinity()
 	if err != nil {
 		return nil, err
 	}

@@ -1,10 +1,11 @@
 package faultrun
 
 import (
-	"errors"
 	"fmt"
 	"runtime"
 	"time"
+
+	"voltra.dev/voltra/internal/lab/monitor"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 	minRecorderCoreCount = 8
 )
 
-// initialMaxProcs reflects a container's CPU quota, which the affinity does not. The later value follows setAffinity.
+// initialMaxProcs reflects a container's CPU quota, which the affinity does not. The later value follows monitor.StartConfined.
 var initialMaxProcs = runtime.GOMAXPROCS(0)
 
 // newOverloadScenario offers factor times the capacity that the genesis caps give.
@@ -62,7 +63,7 @@ func (s Scenario) CheckCores() error {
 	if s.coreCount == 0 {
 		return nil
 	}
-	cores, err := listCores()
+	cores, err := monitor.ListCores()
 	if err != nil {
 		return fmt.Errorf("scenario %s: %w", s.Name, err)
 	}
@@ -71,21 +72,4 @@ func (s Scenario) CheckCores() error {
 			s.Name, s.coreCount, minRecorderCoreCount, count)
 	}
 	return nil
-}
-
-// startConfined calls start on the first coreCount cores, so that the processes that it starts inherit them.
-// It then confines this process to the other cores until restore is called.
-func startConfined(coreCount int, start func() error) (restore func(), err error) {
-	if coreCount == 0 {
-		return func() {}, start()
-	}
-	cores, err := listCores()
-	if err != nil {
-		return func() {}, err
-	}
-	restore = func() { _ = setAffinity(cores) } // The kernel has accepted subsets of these cores.
-	if err := setAffinity(cores[:coreCount]); err != nil {
-		return restore, err
-	}
-	return restore, errors.Join(start(), setAffinity(cores[coreCount:]))
 }

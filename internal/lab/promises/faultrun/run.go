@@ -22,6 +22,7 @@ import (
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lab/geography"
 	"voltra.dev/voltra/internal/lab/labnode"
+	"voltra.dev/voltra/internal/lab/monitor"
 	"voltra.dev/voltra/internal/lab/promises"
 	"voltra.dev/voltra/internal/lab/scenario"
 )
@@ -93,7 +94,7 @@ func Run(ctx context.Context, definition Scenario, options Options) (report *pro
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
 	defer r.client.CloseIdleConnections()
-	restoreAffinity, err := startConfined(definition.coreCount, func() error { return r.startNetwork(definition) })
+	restoreAffinity, err := monitor.StartConfined(definition.coreCount, func() error { return r.startNetwork(definition) })
 	defer restoreAffinity()
 	if r.network != nil {
 		defer func() {

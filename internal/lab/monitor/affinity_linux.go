@@ -1,4 +1,4 @@
-package faultrun
+package monitor
 
 import (
 	"errors"
@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// listCores returns the cores that this process may use.
-func listCores() (cores []int, err error) {
+// ListCores returns the cores that this process may use.
+func ListCores() (cores []int, err error) {
 	var mask unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &mask); err != nil {
 		return nil, fmt.Errorf("sched_getaffinity: %w", err)

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package faultrun
+package monitor
 
 import (
 	"errors"
@@ -9,6 +9,6 @@ import (
 
 var errNoAffinity = fmt.Errorf("sched_setaffinity needs Linux: %w", errors.ErrUnsupported)
 
-func listCores() ([]int, error) { return nil, errNoAffinity }
+func ListCores() ([]int, error) { return nil, errNoAffinity }
 
 func setAffinity([]int) error { return errNoAffinity }
