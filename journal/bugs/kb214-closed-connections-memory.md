@@ -1,5 +1,7 @@
 # KB214: a closed HTTP/2 connection stayed in memory
 
+**Fixed** for every Go version by [another server](../http2-server.md). The rest of this entry precedes it.
+
 **Found** by a model reviewer, also at 78884e1. One address with 3,000 connects a second and 300 open connections took 1,315 MiB in 30 s, against 155 MiB without open streams.
 
 **Cause.** The server of x/net stops its idle timer, and then closes the open streams, which restarts it. The timer holds the connection for the idle timeout of 2 minutes.
