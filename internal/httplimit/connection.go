@@ -69,7 +69,7 @@ func getConnection(request *http.Request) *bufferedConnection {
 // abortConnection fails the server's next read, also of buffered input, which ends its requests.
 func (c *bufferedConnection) abortConnection() {
 	if !c.isAborted.Swap(true) {
-		_ = c.Conn.Close() // The output is abandoned.
+		_ = c.Close() // The output is abandoned.
 	}
 }
 

@@ -241,7 +241,8 @@ func (c *connection) handleSettings(frame *http2.SettingsFrame) error {
 	err := frame.ForeachSetting(func(setting http2.Setting) error {
 		if setting.ID == http2.SettingInitialWindowSize {
 			c.initialSendWindow = int(setting.Val)
-		} else if setting.ID == http2.SettingHeaderTableSize {
+		}
+		if setting.ID == http2.SettingHeaderTableSize {
 			c.encoder.SetMaxDynamicTableSize(setting.Val)
 		}
 		return setting.Valid()

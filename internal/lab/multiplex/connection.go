@@ -24,9 +24,8 @@ const (
 	initialSendWindow  = 65535
 	initialStreamLimit = 100
 	receiveWindow      = 1 << 30
-	// windowUpdateBytes is small, as with net/http, because a validator's HTTP/2 filter has only a share of the window.
-	windowUpdateBytes = 64 << 10
-	headerTableBytes  = 4096
+	windowUpdateBytes  = 64 << 10
+	headerTableBytes   = 4096
 )
 
 // connection has one goroutine that writes and one that reads. Its queues hold at most the
