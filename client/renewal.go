@@ -6,34 +6,50 @@ import (
 	"fmt"
 	"time"
 
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/payment"
 )
 
 // ErrRequestPaid means that a request has a verified final payment, so a renewal could be paid a second time.
 var ErrRequestPaid = errors.New("the request is paid")
 
-// RenewRequest returns previous with a new expiry and LastEpoch. To the ledger that is another request, which another device
-// of the payer would pay again. So it first waits until no checkpoint can add a payment of previous, about 8 s after its expiry,
-// and then requires that every gateway lists none. One honest gateway that still has the payment suffices for ErrRequestPaid.
+// RenewRequest returns previous with a new expiry and, if it has one, a new LastEpoch. To the ledger that is another request, which another
+// device of the payer would pay again. So it first waits until no checkpoint can add a payment of previous, about 8 s after its expiry.
+// It fails unless every gateway has searched all checkpoints that can hold one, so one honest gateway suffices.
+// A request without LastEpoch has no first such checkpoint, and wallets ask before they pay its renewal from a second file.
 func (c *Client) RenewRequest(ctx context.Context, previous payment.Request, lifetime time.Duration) (payment.Request, error) {
 	ctx, cancel := c.limitContext(ctx)
 	defer cancel()
-	reader := saleReader{client: c, sale: ExpectRequest(previous)}
-	if !reader.sale.isIndexed() {
+	switch {
+	case !ExpectRequest(previous).isIndexed():
 		return payment.Request{}, errUnindexedSale
+	case previous.ExpiresAt == 0:
+		return payment.Request{}, errors.New("client: the request has no ExpiresAt, so it stays payable and needs no renewal")
+	case previous.LastEpoch != 0 && lifetime > payment.MaxRangedLifetime:
+		return payment.Request{}, fmt.Errorf("the lifetime is %v, expected at most %v for a request with last_epoch", lifetime, payment.MaxRangedLifetime)
 	}
-	number, closingError := c.awaitRequestClosed(ctx, previous.ExpiresAt)
-	if closingError != nil {
-		return payment.Request{}, fmt.Errorf("no certified checkpoint shows that the request has expired at %s: %w", payment.FormatTime(previous.ExpiresAt), closingError)
+	number, err := c.awaitRequestClosed(ctx, previous.ExpiresAt)
+	if err != nil {
+		return payment.Request{}, fmt.Errorf("no certified checkpoint shows that the request has expired at %s: %w", payment.FormatTime(previous.ExpiresAt), err)
 	}
-	if err := reader.checkUnpaid(ctx); err != nil {
+	renewed, payable := previous, payment.EpochRange{}
+	if renewed.ExpiresAt = uint64(time.Now().Add(lifetime).Unix()) + 1; previous.LastEpoch != 0 {
+		renewed.LastEpoch = payment.ComputeLastEpoch(number, lifetime)
+		payable = payment.EpochRange{First: ledger.GetFirstPayableEpoch(payment.RequestKey{LastEpoch: previous.LastEpoch}), Last: min(number, previous.LastEpoch)}
+	}
+	if err := c.checkUnpaid(ctx, ExpectRequest(previous), payable); err != nil {
 		return payment.Request{}, err
 	}
-	renewed := previous
-	if renewed.ExpiresAt, renewed.LastEpoch = uint64(time.Now().Add(lifetime).Unix())+1, 0; lifetime <= payment.MaxRangedLifetime {
-		renewed.LastEpoch = payment.ComputeLastEpoch(number, lifetime)
-	}
 	return renewed, nil
+}
+
+// CheckReference returns ErrRequestPaid if a gateway proves a recent payment of the sale, and another error if one gives no list.
+// nil does not mean that the sale is unpaid.
+func (c *Client) CheckReference(ctx context.Context, sale Sale) error {
+	if !sale.isIndexed() {
+		return errUnindexedSale
+	}
+	return c.checkUnpaid(ctx, sale, payment.EpochRange{})
 }
 
 // awaitRequestClosed returns the newest certified checkpoint once the time of its predecessor is after expiresAt. By R11, no later one has such a payment.
@@ -53,11 +69,12 @@ func (c *Client) awaitRequestClosed(ctx context.Context, expiresAt uint64) (uint
 }
 
 // checkUnpaid needs the answers of all gateways, because any one can be the only honest one.
-func (r *saleReader) checkUnpaid(ctx context.Context) (failure error) {
-	ctx, cancel := context.WithCancel(ctx)
+func (c *Client) checkUnpaid(ctx context.Context, sale Sale, payable payment.EpochRange) (failure error) {
+	ctx, cancel := c.limitContext(ctx)
 	defer cancel()
-	for answer := range queryWithFanout(ctx, r.client, len(r.client.config.Gateways), func(gateway string) (*reportedPayment, error) {
-		reported, err := r.fetchPayments(ctx, gateway, saleQuery{asksForProof: true, limit: 1})
+	r := saleReader{client: c, sale: sale}
+	for answer := range queryWithFanout(ctx, c, len(c.config.Gateways), func(gateway string) (*reportedPayment, error) {
+		reported, err := r.fetchPayments(ctx, gateway, saleQuery{asksForProof: true, limit: 1, requiredEpochs: payable})
 		if len(reported) == 0 {
 			return nil, err
 		}

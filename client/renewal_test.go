@@ -34,7 +34,8 @@ func TestPaidRequestIsNotRenewed(t *testing.T) {
 func TestUnpaidRequestIsRenewedAfterItsExpiryIfAllGatewaysAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newSaleFixture(t)
-		previous := payment.Request{Payee: shop, Amount: 350, Reference: waitedSale.reference, ExpiresAt: uint64(time.Now().Unix() + 30), LastEpoch: 1}
+		previous := payment.Request{Payee: shop, Amount: 350, Reference: waitedSale.reference, ExpiresAt: uint64(time.Now().Unix() + 30), LastEpoch: fakeEpoch + 1}
+		f.indexedEpochs = payment.EpochRange{First: 1, Last: fakeEpoch + 1}
 		c := f.newClient(t, f.serveSale(0, 350))
 		_, err := c.RenewRequest(t.Context(), previous, time.Minute)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
@@ -45,5 +46,12 @@ func TestUnpaidRequestIsRenewedAfterItsExpiryIfAllGatewaysAnswer(t *testing.T) {
 		require.Greater(t, renewed.LastEpoch, uint64(fakeEpoch+120))
 		_, err = f.newClient(t, f.serveSale(0, 350), serveBadGateway).RenewRequest(t.Context(), previous, time.Minute)
 		require.ErrorContains(t, err, "has not listed")
+		for _, f.indexedEpochs = range []payment.EpochRange{{}, {First: 2, Last: fakeEpoch + 1}, {First: 1, Last: fakeEpoch}} {
+			_, err = c.RenewRequest(t.Context(), previous, time.Minute)
+			require.ErrorContains(t, err, "has searched the checkpoints")
+		}
+		previous.ExpiresAt = 0
+		_, err = c.RenewRequest(t.Context(), previous, time.Minute)
+		require.ErrorContains(t, err, "stays payable")
 	})
 }

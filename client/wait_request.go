@@ -42,6 +42,8 @@ type saleQuery struct {
 	knownIDs                      []string
 	minEpoch                      uint64
 	limit                         int
+	// requiredEpochs, unless it is zero, makes an empty list an error if the gateway has not searched those checkpoints.
+	requiredEpochs payment.EpochRange
 }
 
 // verifyPacedClaim is verifyClaim. Once a gateway has sent invalid attestations, all waits check its claims one at a time, and pause after a failure.
@@ -115,6 +117,9 @@ func (r *saleReader) fetchPayments(ctx context.Context, baseURL string, query sa
 	}
 	if err != nil {
 		return nil, err
+	}
+	if indexed, required := response.IndexedEpochs, query.requiredEpochs; len(response.Payments) == 0 && required.Last > 0 && (indexed.First > required.First || indexed.Last < required.Last) {
+		return nil, fmt.Errorf("it has searched the checkpoints %d to %d, expected %d to %d", indexed.First, indexed.Last, required.First, required.Last)
 	}
 	if len(response.Payments) == 0 { // The answer can precede that check.
 		return nil, <-networkError

@@ -25,6 +25,7 @@ type saleFixture struct {
 	*fakeNetwork
 	finalTimes               []time.Time
 	requestCount, proofCount atomic.Int64
+	indexedEpochs            payment.EpochRange
 }
 
 func newSaleFixture(t *testing.T, finalDelays ...time.Duration) *saleFixture {
@@ -49,7 +50,7 @@ func (f *saleFixture) serveSale(paymentCount int, amount uint64) http.HandlerFun
 		f.requestCount.Add(1)
 		query, start := request.URL.Query(), time.Now()
 		attestors, waitMillis := requireValue(payment.DecodeAttestors(query.Get("attestors"), 10)), requireValue(strconv.Atoi(query.Get("wait_ms")))
-		var response payment.SaleResponse
+		response := payment.SaleResponse{IndexedEpochs: f.indexedEpochs}
 		for ; len(response.Payments) == 0 && time.Since(start).Milliseconds() < int64(waitMillis) && request.Context().Err() == nil; time.Sleep(time.Millisecond) {
 			for sequence, finalTime := range f.finalTimes[:paymentCount] {
 				fields := getSalePayment(sequence, amount)

@@ -177,7 +177,7 @@ func (w *Wallet) runPurchase(ctx context.Context, purchase walletstate.StartPurc
 		return w.runPurchase(ctx, purchase)
 	}
 	if reply.Failure == walletstate.FailureSubmissionUnconfirmed && w.config.ConfirmSubmitted != nil && w.config.ConfirmSubmitted(reply.Uncancelled) {
-		purchase.IsConfirmedSubmitted = true
+		purchase.ConfirmedSubmitted = append(purchase.ConfirmedSubmitted, reply.Uncancelled...)
 		return w.runPurchase(ctx, purchase)
 	}
 	return reply, settlements, err

@@ -16,7 +16,14 @@ type SalePayment struct {
 
 // SaleResponse is the body of GET /v1/sales/{payee}/{reference}.
 type SaleResponse struct {
-	Payments []SalePayment `json:"payments" nullable:"false" doc:"Final payments that the request does not list as known"`
+	Payments      []SalePayment `json:"payments" nullable:"false" doc:"Final payments that the request does not list as known"`
+	IndexedEpochs EpochRange    `json:"indexed_epochs,omitzero" required:"false" doc:"Unproven. The checkpoints whose payments were all searched"`
+}
+
+// EpochRange includes both of its ends. The zero value is empty.
+type EpochRange struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
 }
 
 const (

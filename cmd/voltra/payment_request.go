@@ -103,11 +103,11 @@ func fetchLastEpoch(command *cobra.Command, flags *clientFlags, request payment.
 	err = flags.runSession(command, func(session clientSession) error {
 		if lastEpoch, err = session.ComputeLastEpoch(session.ctx, lifetime); err != nil {
 			command.PrintErrf("the request has no last_epoch: %v\n", err)
-		} else if request.ExpiresAt = 0; request.Reference != (payment.Reference{}) {
+		} else if request.Reference != (payment.Reference{}) {
 			// A chosen reference is usually new, so a silent gateway must not delay the sale for long.
 			ctx, cancel := context.WithTimeout(session.ctx, flags.timeout/4)
 			defer cancel()
-			if _, err := session.RenewRequest(ctx, request, lifetime); errors.Is(err, client.ErrRequestPaid) {
+			if err := session.CheckReference(ctx, client.ExpectRequest(request)); errors.Is(err, client.ErrRequestPaid) {
 				return err
 			}
 		}

@@ -40,7 +40,7 @@ const (
 	headFilterBits = 6
 	headCountUnit  = headFilterUnit << headFilterBits
 	// A record is in the bucket of its reference, or in that of its reference and amount once the former has maxSharedDepth
-	// records. So payments of other amounts can neither hide a payment nor slow its query.
+	// records. So payments of other amounts can neither hide a payment nor slow its query. Such a record has a copy in the bucket of the amount 0.
 	maxSharedDepth = 16
 )
 
@@ -48,6 +48,8 @@ const (
 type saleIndex struct {
 	maxGenerationCount int
 	generations        []*saleGeneration // oldest first
+	// droppedNumber is the highest checkpoint of which a payment was dropped.
+	droppedNumber uint64
 }
 
 type saleGeneration struct {
@@ -55,6 +57,7 @@ type saleGeneration struct {
 	records       []byte
 	baseExpiry    uint64
 	baseLastEpoch uint64 // 0 until the first ranged payment
+	maxNumber     uint64 // the highest checkpoint of its payments
 }
 
 // saleRecord is a payment without its payee and reference. Payer is set if payerIndex is lane.NoIndex.
@@ -69,18 +72,25 @@ func (g *saleGeneration) getOverflowHead(hash, amount uint64) *uint32 {
 	return &g.heads[(hash+amount*(hash|1))>>48%generationBuckets]
 }
 
-func (x *saleIndex) addPayment(hash uint64, added *lane.Payment) {
-	if len(x.generations) == 0 || len(x.generations[len(x.generations)-1].records)+maxRecordSize > generationBytes {
+// addPayment takes the number of the checkpoint that has applied the payment, or 0.
+func (x *saleIndex) addPayment(hash uint64, added *lane.Payment, number uint64) {
+	if len(x.generations) == 0 || len(x.generations[len(x.generations)-1].records)+2*maxRecordSize > generationBytes {
 		x.startGeneration(added.ExpiresAt)
 	}
 	newest := x.generations[len(x.generations)-1]
-	head := &newest.heads[hash%generationBuckets]
-	if *head/headCountUnit == maxSharedDepth {
-		head = newest.getOverflowHead(hash, added.Amount)
+	newest.maxNumber = max(newest.maxNumber, number)
+	if head := &newest.heads[hash%generationBuckets]; *head/headCountUnit < maxSharedDepth {
+		newest.addRecord(head, hash, added)
+	} else {
+		newest.addRecord(newest.getOverflowHead(hash, added.Amount), hash, added)
+		newest.addRecord(newest.getOverflowHead(hash, 0), hash, added)
 	}
+}
+
+func (g *saleGeneration) addRecord(head *uint32, hash uint64, added *lane.Payment) {
 	previous, filter := *head%headFilterUnit, *head&(headCountUnit-headFilterUnit)|getFilterBit(hash)
-	*head = min(*head/headCountUnit+1, maxSharedDepth)*headCountUnit + filter + uint32(len(newest.records)) + 1
-	newest.records = newest.appendFields(binary.LittleEndian.AppendUint64(newest.records, hash>>32<<32|uint64(previous)), added)
+	*head = min(*head/headCountUnit+1, maxSharedDepth)*headCountUnit + filter + uint32(len(g.records)) + 1
+	g.records = g.appendFields(binary.LittleEndian.AppendUint64(g.records, hash>>32<<32|uint64(previous)), added)
 }
 
 func (g *saleGeneration) appendFields(records []byte, added *lane.Payment) []byte {
@@ -107,21 +117,22 @@ func (x *saleIndex) startGeneration(baseExpiry uint64) {
 		started = &saleGeneration{heads: new([generationBuckets]uint32), records: make([]byte, 0, generationBytes)}
 	} else {
 		started = x.generations[0]
+		x.droppedNumber = max(x.droppedNumber, started.maxNumber)
 		x.generations = append(x.generations[:0], x.generations[1:]...)
 		clear(started.heads[:])
 	}
-	started.records, started.baseExpiry, started.baseLastEpoch = started.records[:0], baseExpiry, 0
+	started.records, started.baseExpiry, started.baseLastEpoch, started.maxNumber = started.records[:0], baseExpiry, 0, 0
 	x.generations = append(x.generations, started)
 }
 
 // iterateRecords yields the records with hash and amount, newest first. One in 2^46 records of other references is among them.
-// The amount 0 selects all amounts, but only up to maxSharedDepth records of each generation.
+// The amount 0 selects all amounts. A record can be yielded twice.
 func (x *saleIndex) iterateRecords(hash, amount uint64) iter.Seq[saleRecord] {
 	return func(yield func(saleRecord) bool) {
 		for index := len(x.generations) - 1; index >= 0; index-- {
 			generation := x.generations[index]
 			heads := [2]uint32{1: generation.heads[hash%generationBuckets]}
-			if amount != 0 && heads[1]/headCountUnit == maxSharedDepth {
+			if heads[1]/headCountUnit == maxSharedDepth {
 				heads[0] = *generation.getOverflowHead(hash, amount)
 			}
 			for _, head := range heads {

@@ -59,6 +59,8 @@ type saleTable struct {
 	// restored holds the payments from before the start, newest first. It has the generations that applied leaves free.
 	restored saleIndex
 	keys     lane.KeySource // nil while no replica runs
+	// recorded is the latest run of checkpoints whose payments applied and restored have got.
+	recorded payment.EpochRange
 }
 
 func newSaleTable() *saleTable {
@@ -148,13 +150,13 @@ func (w *saleWait) addMatch(fields *payment.Payment, isFinal bool) {
 }
 
 // matchPayment requires the mutex. index is nil for a payment that is not final. The zero reference identifies no sale.
-func (t *saleTable) matchPayment(matched *lane.Payment, index *saleIndex) {
+func (t *saleTable) matchPayment(matched *lane.Payment, index *saleIndex, number uint64) {
 	if matched.Reference == (payment.Reference{}) || matched.IsVoid() {
 		return
 	}
 	paid := sale{payee: matched.Payee, reference: matched.Reference, amount: matched.Amount}
 	if index != nil {
-		index.addPayment(t.hashReference(paid), matched)
+		index.addPayment(t.hashReference(paid), matched, number)
 		if wait := t.waits[sale{payee: paid.payee, reference: paid.reference}]; wait != nil {
 			wait.addMatch(&matched.Payment, true)
 		}
@@ -168,7 +170,7 @@ func (t *saleTable) recordLive(block []lane.Payment) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for index := range block {
-		t.matchPayment(&block[index], nil)
+		t.matchPayment(&block[index], nil, 0)
 	}
 }
 
@@ -176,30 +178,58 @@ func (t *saleTable) recordFinals(block []finality.Finalized) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, final := range block {
-		t.matchPayment(final.Payment, &t.finals)
+		t.matchPayment(final.Payment, &t.finals, 0)
 	}
 }
 
 // recordApplied also covers the payments that this validator has not finalized by rounds. index is applied or restored.
-func (t *saleTable) recordApplied(block []*lane.Payment, index *saleIndex) (isRestoredComplete bool) {
+func (t *saleTable) recordApplied(block []*lane.Payment, index *saleIndex, number uint64) (isRestoredComplete bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, applied := range block {
-		t.matchPayment(applied, index)
+		t.matchPayment(applied, index, number)
 	}
 	generations := t.restored.generations
 	keptCount := min(len(generations), t.applied.maxGenerationCount-len(t.applied.generations))
+	for _, dropped := range generations[keptCount:] {
+		t.restored.droppedNumber = max(t.restored.droppedNumber, dropped.maxNumber)
+	}
 	t.restored.generations = slices.Delete(generations, keptCount, len(generations))
 	return keptCount == len(generations)
 }
 
+// completeCheckpoint follows recordApplied of all payments of a checkpoint.
+func (t *saleTable) completeCheckpoint(number uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch recorded := &t.recorded; {
+	case number+1 == recorded.First:
+		recorded.First = number
+	case number == recorded.Last+1 && recorded.Last > 0:
+		recorded.Last = number
+	case number > recorded.Last:
+		*recorded = payment.EpochRange{First: number, Last: number}
+	}
+}
+
+// getIndexedEpochs returns the checkpoints of which the indexes hold every payment.
+func (t *saleTable) getIndexedEpochs() payment.EpochRange {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.keys == nil {
+		return payment.EpochRange{}
+	}
+	return payment.EpochRange{First: max(t.recorded.First, t.applied.droppedNumber+1, t.restored.droppedNumber+1), Last: t.recorded.Last}
+}
+
 // RestoreSales indexes the payments of a checkpoint that precedes all indexed ones. It reports whether there was room for all.
-func (s *Server) RestoreSales(applied []*lane.Payment) bool {
+func (s *Server) RestoreSales(number uint64, applied []*lane.Payment) bool {
 	for block := range lane.PrefetchBlocks(applied) {
-		if !s.sales.recordApplied(block, &s.sales.restored) {
+		if !s.sales.recordApplied(block, &s.sales.restored, number) {
 			return false
 		}
 	}
+	s.sales.completeCheckpoint(number)
 	return true
 }
 

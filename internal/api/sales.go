@@ -53,6 +53,8 @@ type saleQuery struct {
 	// These count the candidates that addMatches has observed as live and as final, and so bound the replies.
 	liveCount, finalCount int
 	replies               chan gateway.Reply
+	// hasForgottenMatch tells that the index has a payment which the history has dropped, and which is therefore not listed.
+	hasForgottenMatch bool
 }
 
 // saleCandidate is a payment of the sale. Its Epoch is set once it is known to be final.
@@ -112,6 +114,7 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 	defer httplimit.RetainSlot(ctx, slot)
 	query.client, query.cancel, query.isEnded = httplimit.GetClient(ctx), slot.PreemptHolder, new(atomic.Bool)
 	defer query.isEnded.Store(true)
+	indexedBefore := s.sales.getIndexedEpochs()
 	wait := s.sales.addWait(query.sale)
 	defer s.sales.removeWait(query.sale, wait)
 	anyAmountWait := &saleWait{}
@@ -121,6 +124,9 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 	}
 	query.awaitPayments(ctx, wait, anyAmountWait)
 	response := payment.SaleResponse{Payments: []payment.SalePayment{}}
+	if indexed := (payment.EpochRange{First: s.sales.getIndexedEpochs().First, Last: indexedBefore.Last}); indexed.First > 0 && indexed.First <= indexed.Last && !query.hasForgottenMatch {
+		response.IndexedEpochs = indexed
+	}
 	for _, candidate := range query.candidates {
 		if candidate.Epoch != 0 && len(response.Payments) < query.limit {
 			candidate.AgeMillis = s.addPaymentTime(newResponse(newFinalOutcome(candidate.PaymentID, candidate.Epoch))).AgeMillis
@@ -178,6 +184,8 @@ func (q *saleQuery) addMatches(live, final []payment.Payment) {
 			q.finalCount++
 			candidate.Epoch, candidate.Sequence = record.Epoch, final[index].Sequence
 			q.observeCandidate(candidate)
+		} else if record.Status != payment.StatusFinal {
+			q.hasForgottenMatch = true
 		}
 	}
 	for index := range live {

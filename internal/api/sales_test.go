@@ -198,7 +198,7 @@ func TestSaleIndexKeepsTheNewestRecords(t *testing.T) {
 		added := lane.Payment{PayerIndex: record.payerIndex}
 		added.Payment = record.Payment
 		hashes[position], records[position] = random.Uint64(), record
-		index.addPayment(hashes[position], &added)
+		index.addPayment(hashes[position], &added, 0)
 	}
 	require.Empty(t, slices.Collect(index.iterateRecords(hashes[0], 0)))
 	for position := count - retainedCount; position < count; position++ {
@@ -217,7 +217,7 @@ func BenchmarkSaleTable(b *testing.B) {
 		pointers[index], finals[index].Payment = created, created
 	}
 	for range 50 {
-		table.recordApplied(pointers, &table.applied)
+		table.recordApplied(pointers, &table.applied, 1)
 	}
 	for index := range uint64(1000) {
 		table.addWait(sale{amount: index})
@@ -227,7 +227,7 @@ func BenchmarkSaleTable(b *testing.B) {
 			offset := start % len(payments)
 			table.recordLive(payments[offset:][:finalBlockLength])
 			table.recordFinals(finals[offset:][:finalBlockLength])
-			table.recordApplied(pointers[offset:][:finalBlockLength], &table.applied)
+			table.recordApplied(pointers[offset:][:finalBlockLength], &table.applied, 1)
 		}
 	})
 	b.Run("wait", func(b *testing.B) {
@@ -244,12 +244,48 @@ func TestRestoredPaymentsGiveWayToNewerOnes(t *testing.T) {
 	f.sales.applied.maxGenerationCount = 2
 	newest, oldest := newSalePayment(1, testSale), newSalePayment(2, testSale)
 	f.storedEpoch[newest.ID], f.storedEpoch[oldest.ID] = 4, 3
-	filler := slices.Repeat([]*lane.Payment{newSalePayment(4, sale{reference: payment.Reference{1}, amount: 1})}, generationBytes/12)
-	require.True(t, f.RestoreSales(slices.Concat([]*lane.Payment{newest}, filler, []*lane.Payment{oldest})))
+	filler := slices.Repeat([]*lane.Payment{newSalePayment(4, sale{reference: payment.Reference{1}, amount: 1})}, generationBytes/24)
+	require.True(t, f.RestoreSales(2, slices.Concat([]*lane.Payment{newest}, filler, []*lane.Payment{oldest})))
 	require.ElementsMatch(t, []payment.ID{newest.ID, oldest.ID}, f.listSalePayments(t, testSalePath))
-	require.False(t, f.RestoreSales(filler))
+	require.False(t, f.RestoreSales(1, filler))
 	f.PublishApplied(&ledger.Transition{Header: &ledger.Header{Number: 5}, Applied: filler[:1]})
 	require.Equal(t, []payment.ID{newest.ID}, f.listSalePayments(t, testSalePath))
+}
+
+func TestSaleResponseNamesOnlyFullyIndexedCheckpoints(t *testing.T) {
+	f := newSaleFixture()
+	f.sales.applied.maxGenerationCount = 2
+	requireIndexed := func(first, last uint64) {
+		t.Helper()
+		require.Equal(t, payment.EpochRange{First: first, Last: last}, decodeBody[payment.SaleResponse](t, f.sendRequest("GET", testSalePath, nil), 200).IndexedEpochs)
+	}
+	applyPayments := func(number uint64, applied ...*lane.Payment) {
+		f.PublishApplied(&ledger.Transition{Header: &ledger.Header{Number: number}, Applied: applied})
+	}
+	other := newSalePayment(4, sale{reference: payment.Reference{1}, amount: 1})
+	requireIndexed(0, 0)
+	applyPayments(5, other)
+	require.True(t, f.RestoreSales(4, []*lane.Payment{other}))
+	requireIndexed(4, 5)
+	applyPayments(6, slices.Repeat([]*lane.Payment{other}, generationBytes/24)...) // It displaces the restored generation.
+	requireIndexed(5, 6)
+	applyPayments(7, slices.Repeat([]*lane.Payment{other}, generationBytes/24)...)
+	requireIndexed(7, 7)
+	applyPayments(9) // after a state sync
+	require.True(t, f.RestoreSales(3, nil))
+	requireIndexed(9, 9)
+	applyPayments(10, newSalePayment(2, testSale)) // The history lacks it.
+	requireIndexed(0, 0)
+}
+
+func TestQueryOfAllAmountsFindsTheNewestPaymentOfAReusedReference(t *testing.T) {
+	f := newSaleFixture()
+	var newest *lane.Payment
+	for amount := range uint64(4 * maxSharedDepth) {
+		newest = newSalePayment(2, sale{payee: testSale.payee, reference: testSale.reference, amount: 400 + amount})
+		f.finalizePayments(newest)
+	}
+	require.Equal(t, []payment.ID{newest.ID}, f.listSalePayments(t, testSalePath+"&other_amounts=true&limit=1"))
 }
 
 func TestIsolatedValidatorHoldsNoWait(t *testing.T) {

@@ -196,8 +196,9 @@ func (s *Server) PublishApplied(transition *ledger.Transition) {
 	hasWaiters := true
 	for block := range lane.PrefetchBlocks(transition.Applied) {
 		hasWaiters = hasWaiters && s.outcomes.wakeApplied(block, transition.Header.Number)
-		s.sales.recordApplied(block, &s.sales.applied)
+		s.sales.recordApplied(block, &s.sales.applied, transition.Header.Number)
 	}
+	s.sales.completeCheckpoint(transition.Header.Number)
 }
 
 // AbandonSubmissions completes all submissions when their replica has stopped. They end as pending

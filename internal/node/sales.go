@@ -19,7 +19,7 @@ func (s *session) startSaleRestore(ctx context.Context) (stop func()) {
 		for number := n.unindexedNumber; *number > 0 && ctx.Err() == nil; {
 			startTime := time.Now()
 			applied, isStored := s.store.ReadApplied(*number, keys)
-			if *number--; !isStored || !n.server.RestoreSales(applied) {
+			if *number--; !isStored || !n.server.RestoreSales(*number+1, applied) {
 				*number = 0
 			}
 			select {

@@ -12,8 +12,12 @@ import (
 // keys is that of any snapshot from number on.
 func (s *Store) ReadApplied(number uint64, keys lane.KeySource) (applied []*lane.Payment, isStored bool) {
 	leaves, hasLeaves := s.history.ListPaymentLeaves(number)
-	if !hasLeaves || len(leaves) == 0 {
-		return nil, hasLeaves
+	if !hasLeaves {
+		return nil, false
+	} else if len(leaves) == 0 { // The checkpoint of a downloaded image has no leaves either.
+		summary, _ := s.history.GetSummary(number)
+		header, err := ledger.DecodeHeader(summary.Header)
+		return nil, err == nil && header.PaymentCount == 0
 	}
 	previous, hasPrevious := s.history.GetSummary(number - 1)
 	encoded, hasBundle := s.ReadCheckpoint(number)

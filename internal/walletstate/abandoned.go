@@ -11,13 +11,13 @@ import (
 
 // listUncancelled returns the abandoned payments that a new payment would wait for, or would leave chargeable once it is final.
 func (p *purchase) listUncancelled(m *Machine) (uncancelled []*entry) {
-	if !p.IsHandOver || p.IsConfirmedSubmitted || len(m.unattended) == 0 {
+	if !p.IsHandOver || len(m.unattended) == 0 {
 		return nil
 	}
 	replaced, minSequence := p.listReplaceable(m), p.chooseMinSequence(m)
 	for _, open := range m.unresolved {
 		isEnded := isExpired(m.now, open.Signed.ExpiresAt) || slices.Contains(replaced, open) || !open.Signed.IsRanged() && open.Signed.Sequence <= minSequence
-		if m.isAbandoned(open) && m.canSpendCoin(open) && open.callTaskCount == 0 && (!p.isRanged() || !isEnded) {
+		if m.isAbandoned(open) && m.canSpendCoin(open) && open.callTaskCount == 0 && (!p.isRanged() || !isEnded) && !slices.Contains(p.ConfirmedSubmitted, open.Signed) {
 			uncancelled = append(uncancelled, open)
 		}
 	}

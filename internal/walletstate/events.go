@@ -19,9 +19,9 @@ type StartPurchase struct {
 	IsHandOver bool
 	// IsConfirmedUnpaid is the caller's statement that no other wallet file has paid the request.
 	IsConfirmedUnpaid bool
-	// IsConfirmedSubmitted is the caller's statement that their shops have submitted the payments of Reply.Uncancelled. The call then asks no gateway.
-	IsConfirmedSubmitted bool
-	Nonce                uint16 // random
+	// ConfirmedSubmitted holds the payments of Reply.Uncancelled that the caller confirms as submitted. With any, the call asks no gateway.
+	ConfirmedSubmitted []payment.Signed
+	Nonce              uint16 // random
 	// Indexed is the record of the request that has left the Machine through DropSettled, or nil.
 	Indexed *Record
 }
@@ -169,7 +169,7 @@ const (
 	FailureEarlierUncancelled    // The cancellation of an earlier payment has no outcome.
 	FailureEarlierUnknown        // An earlier payment has no outcome, so another file can have spent its coin on this request.
 	FailureUnconfirmed           // The purchase needs StartPurchase.IsConfirmedUnpaid.
-	FailureSubmissionUnconfirmed // The purchase needs StartPurchase.IsConfirmedSubmitted.
+	FailureSubmissionUnconfirmed // The purchase needs StartPurchase.ConfirmedSubmitted.
 	FailureOutcomeUnknown        // The payment of the request is unusable for a shop, and not verified as refused.
 	FailureDistantLastEpoch      // No certified checkpoint shows that a void could cancel the payment.
 	FailureFull

@@ -198,7 +198,11 @@ func (m *model) startPurchase(device *modelDevice, purchase StartPurchase) {
 	if record, isIndexed := device.file.index[GetSaleKey(purchase.Request)]; isIndexed {
 		purchase.Indexed = &record
 	}
-	purchase.IsConfirmedSubmitted = m.hasFaults && purchase.IsHandOver && m.lastCallID%4 == 0 // No draw, so each seed keeps its other choices.
+	if m.hasFaults && purchase.IsHandOver && m.lastCallID%4 == 0 { // No draw, so each seed keeps its other choices.
+		for _, pending := range device.machine.ListPending() {
+			purchase.ConfirmedSubmitted = append(purchase.ConfirmedSubmitted, pending.Signed)
+		}
+	}
 	m.isConfirmed[purchase.Request.Reference] = m.isConfirmed[purchase.Request.Reference] || purchase.IsConfirmedUnpaid
 	m.startCall(device, &purchase, func(id CallID) Event {
 		purchase.Call, purchase.Nonce = id, uint16(m.random.IntN(4)) // Two devices can sign identical payments.

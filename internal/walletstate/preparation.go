@@ -15,7 +15,7 @@ const maxObservationCount = 256
 
 // prepare runs the stages before the payment. Unless isPrepared is true, reply is a wait or a failure.
 func (p *purchase) prepare(m *Machine) (reply Reply, isPrepared bool) {
-	if p.stage == stageStart && p.IsConfirmedSubmitted { // The call that has asked for the confirmation has tried the gateways.
+	if p.stage == stageStart && len(p.ConfirmedSubmitted) > 0 { // The call that has asked for the confirmation has tried the gateways.
 		p.stage, p.isOnline = stageProof, false
 	} else if p.stage == stageStart {
 		if p.stage, p.hasRead = stageRead, p.isReadDue(m); p.hasRead {

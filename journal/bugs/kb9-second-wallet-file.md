@@ -7,6 +7,9 @@
 **Invariant: a shop's SDK renews only a request that can no longer be paid, and of which no gateway proves a payment.** Tests: `TestPaidRequestIsNotRenewed`, `renewal.test.js`.
 Only the shop knows that a request is a renewal, so only renewals pay for the check, and one honest gateway suffices. The other options were compared by argument, and not built.
 
+My first version took any empty list for an answer. A model's review showed that an honest gateway gives one after a start, and after 267 s at peak load, so a request that was paid early was renewed.
+A list now names the checkpoints that it covers, and the renewal fails unless those include every epoch in which the request was payable. The review also found that a request without an expiry counted as expired.
+
 | Option | Result |
 |---|---|
 | The ledger settles a non-zero reference without the expiry, while the first record is retained | **Unsound.** P1 with last epoch 300 is paid, and its record lasts until checkpoint 332. Its renewal P2 has last epoch 500. In epoch 320, P2 is attested as `duplicate`. The shop keeps P2 and submits it in epoch 340, where it applies. An irrevocable outcome is reversed, and the payer still pays twice |
@@ -28,7 +31,7 @@ In each case the wallet has the same file and the same answers in two runs, and 
 |---|---|
 | A zero reference | A second purchase of the same amount |
 | After 31 days | A new request, because an exact record of random references grows without a bound |
-| A renewal that the shop builds itself, or after its gateways have dropped the payment | A new sale. A shop that asks again with a new reference is paid twice under any rule |
+| A renewal that the shop builds itself | A new sale. A shop that asks again with a new reference is paid twice under any rule |
 | A coin of an own payment that is kept, or is confirmed as submitted | The shop submits it. No proof helps, because the other file can spend that coin after the signature. `KeepSigned` and the confirmation are the caller's statements |
 | A coin of an own payment whose outcome is forgotten | The shop has submitted it. A confirmation was built, and made the only file confirm every fare ([KB540](../wallet-state-machine.md#findings-of-the-second-check)). A listed archive forgets no outcome |
 

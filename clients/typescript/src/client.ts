@@ -11,7 +11,7 @@ import type { Network } from "./network.js";
 import { type Payment, type Sale, type SignedPayment, checkSale, computePaymentId } from "./payment.js";
 import { LinkMeter, MAX_SMALL_VALIDATOR_COUNT } from "./slow_link.js";
 import { NetworkCheck, queryReceipt } from "./query.js";
-import { MAX_RANGED_LIFETIME_SECONDS, computeLastEpoch } from "./ranged.js";
+import { MAX_LIFETIME_EPOCHS, MAX_RANGED_LIFETIME_SECONDS, computeLastEpoch } from "./ranged.js";
 import { Ranking } from "./ranking.js";
 import type { Receipt } from "./receipt.js";
 import { awaitRequestClosed, checkUnpaid } from "./renewal.js";
@@ -84,16 +84,20 @@ export class Client {
   }
 
   /**
-   * Returns previous with a new expiry and lastEpoch. It waits until no checkpoint can add a payment of previous, about 8 s after its expiry,
-   * and requires that every gateway lists none, because another device of the payer would pay the renewal too. It throws a RequestPaidError.
+   * Returns previous with a new expiry and, if it has one, a new lastEpoch. Another device of the payer would pay that too. So it waits until no checkpoint
+   * can add a payment of previous, about 8 s after its expiry, and fails unless every gateway has searched all that can hold one. It throws a RequestPaidError.
    */
   async renewRequest(previous: PaymentRequest, lifetimeSeconds: number, options: WaitOptions = {}): Promise<PaymentRequest> {
     const [reader, verifier] = [new SaleReader(this.#context, previous), new ClaimVerifier(this.#context, this.#waitHistory.proofQueues)];
-    if (typeof lifetimeSeconds !== "number" || !(lifetimeSeconds >= 0)) throw new RangeError("lifetimeSeconds must be a number of at least 0");
-    const number = await awaitRequestClosed(this.#createReader(options), previous.expiresAt);
-    await runWithTimeout(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS, options.signal, (signal) => checkUnpaid(this.#context.ranking.gateways, reader, verifier, signal));
-    const { lastEpoch: _, ...renewed } = { ...previous, expiresAt: Math.floor(Date.now() / 1000 + lifetimeSeconds) + 1 };
-    return lifetimeSeconds > MAX_RANGED_LIFETIME_SECONDS ? renewed : { ...renewed, lastEpoch: computeLastEpoch(number, lifetimeSeconds) };
+    const { expiresAt, lastEpoch } = previous;
+    if (typeof lifetimeSeconds !== "number" || !(lifetimeSeconds >= 0) || (lastEpoch !== undefined && lifetimeSeconds > MAX_RANGED_LIFETIME_SECONDS)) {
+      throw new RangeError(`lifetimeSeconds must be a number of at least 0, and at most ${MAX_RANGED_LIFETIME_SECONDS} for a request with lastEpoch`);
+    }
+    if (!(expiresAt > 0)) throw new RangeError("the request has no expiresAt, so it stays payable and needs no renewal");
+    const number = await awaitRequestClosed(this.#createReader(options), expiresAt);
+    const payable = lastEpoch === undefined ? undefined : { first: Math.max(lastEpoch - MAX_LIFETIME_EPOCHS, 1), last: Math.min(number, lastEpoch) };
+    await runWithTimeout(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS, options.signal, (signal) => checkUnpaid(this.#context.ranking.gateways, reader, verifier, payable, signal));
+    return { ...previous, expiresAt: Math.floor(Date.now() / 1000 + lifetimeSeconds) + 1, ...(payable && { lastEpoch: computeLastEpoch(number, lifetimeSeconds) }) };
   }
 
   /** Begins one sale of a request that is used repeatedly, such as a printed code. Call it before the customer pays, and pass the result as the option start. */

@@ -20,7 +20,7 @@ export const RANGED_FIELD_NAMES = ["kind", "min_sequence", "last_epoch", "nonce"
 export const MAX_RANGED_LIFETIME_SECONDS = 360;
 const TRANSFER_NAME = "transfer";
 const REQUEST_KEY_SIZE = 24;
-const MAX_LIFETIME_EPOCHS = 256;
+export const MAX_LIFETIME_EPOCHS = 256;
 /** Checkpoints run back to back at this rate while the rounds stall. */
 const MAX_EPOCHS_PER_SECOND = 2;
 /** Covers the two live epochs, and the age of the newest checkpoint that a terminal knows. */

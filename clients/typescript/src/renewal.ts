@@ -1,7 +1,7 @@
 // The check before a request is renewed. client/renewal.go does the same.
 import type { CheckpointReader } from "./checkpoint.js";
 import { waitMillis } from "./http.js";
-import type { ClaimVerifier, ReceivedPayment, SaleReader } from "./wait_request.js";
+import type { ClaimVerifier, ReceivedPayment, SaleQuery, SaleReader } from "./wait_request.js";
 
 const POLL_INTERVAL_MILLIS = 250;
 
@@ -29,12 +29,12 @@ export async function awaitRequestClosed(reader: CheckpointReader, expiresAt: nu
 }
 
 /** Needs the answers of all gateways, because any one can be the only honest one. */
-export async function checkUnpaid(gateways: readonly string[], reader: SaleReader, verifier: ClaimVerifier, signal: AbortSignal): Promise<void> {
+export async function checkUnpaid(gateways: readonly string[], reader: SaleReader, verifier: ClaimVerifier, requiredEpochs: SaleQuery["requiredEpochs"], signal: AbortSignal): Promise<void> {
   let failure: Error | undefined;
   await Promise.all(gateways.map(async (gateway) => {
     let paid: ReceivedPayment | undefined;
     try {
-      for (const { attestations, ...claim } of await reader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, limit: 1 }, signal)) {
+      for (const { attestations, ...claim } of await reader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, limit: 1, requiredEpochs }, signal)) {
         await verifier.verifyPacedClaim(claim, attestations, signal);
         paid = claim;
       }

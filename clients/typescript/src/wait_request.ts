@@ -27,6 +27,8 @@ export interface SaleQuery {
   hasOtherAmounts?: boolean;
   minEpoch?: number;
   limit?: number;
+  /** Makes an empty list an error if the gateway has not searched these checkpoints. */
+  requiredEpochs?: { first: number; last: number };
 }
 
 export const MAX_SALE_PAYMENTS = 16;
@@ -90,6 +92,10 @@ export class SaleReader {
     const { status, body, retryAfterMillis, order } = await Promise.race([response, checkedNetwork.then(() => response)]);
     if (body.code === "overloaded" || body.code === "not_ready") throw new RejectionError(`HTTP ${status} ${body.code}`, body.code === "overloaded", retryAfterMillis);
     if (status !== 200 || !Array.isArray(body.payments)) throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
+    const [indexed, required] = [body.indexed_epochs as SaleQuery["requiredEpochs"], query.requiredEpochs];
+    if (body.payments.length === 0 && required && !(indexed && indexed.first <= required.first && indexed.last >= required.last)) {
+      throw new Error(`it has not searched all checkpoints from ${required.first} to ${required.last}`);
+    }
     if (body.payments.length === 0) await checkedNetwork;
     return Promise.all(body.payments.slice(0, limit).map(async (claim): Promise<ReportedPayment> => {
       const { payer, expires_at, epoch, attestations = "" } = claim ?? {};

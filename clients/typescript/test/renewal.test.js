@@ -5,13 +5,13 @@ import { HEADER_TIME_MILLIS, attestOutcome, certifyHeader, network, payer, sale,
 
 mock.method(Date, "now", () => HEADER_TIME_MILLIS);
 
-const expired = { ...sale, expiresAt: Math.floor(HEADER_TIME_MILLIS / 1000) - 5 };
+const expired = { ...sale, expiresAt: Math.floor(HEADER_TIME_MILLIS / 1000) - 5, lastEpoch: 300 };
 
 /** Each gateway lists one element of paymentLists. */
 async function startClient(context, ...paymentLists) {
   const handlers = paymentLists.map((payments) => ({ pathname }) => {
     const [, , , route, name] = pathname.split("/");
-    return route === "checkpoints" ? certifyHeader({ number: name === "latest" ? 20 : Number(name), timeMillis: HEADER_TIME_MILLIS }) : { network_id: network.id, payments };
+    return route === "checkpoints" ? certifyHeader({ number: name === "latest" ? 100 : Number(name), timeMillis: HEADER_TIME_MILLIS }) : { network_id: network.id, payments, indexed_epochs: { first: 44, last: 100 } };
   });
   return new Client({ network, gateways: await startGateways(context, handlers) });
 }
@@ -25,7 +25,9 @@ test("a request that one gateway proves as paid is not renewed", async (context)
 
 test("an unpaid request is renewed after its expiry if all gateways answer", async (context) => {
   const client = await startClient(context, []);
-  assert.deepEqual(await client.renewRequest(expired, 60, { timeoutMillis: 60_000 }), { ...sale, expiresAt: Math.floor(HEADER_TIME_MILLIS / 1000) + 61, lastEpoch: 148 });
+  assert.deepEqual(await client.renewRequest(expired, 60, { timeoutMillis: 60_000 }), { ...sale, expiresAt: Math.floor(HEADER_TIME_MILLIS / 1000) + 61, lastEpoch: 228 });
   await assert.rejects(client.renewRequest({ ...sale, expiresAt: 4e9 }, 60, { timeoutMillis: 600 }), /has expired/);
+  await assert.rejects(client.renewRequest({ ...expired, lastEpoch: 299 }, 60, { timeoutMillis: 60_000 }), ({ cause }) => cause.message.includes("has not searched"));
+  await assert.rejects(client.renewRequest({ ...expired, expiresAt: 0 }, 60), /stays payable/);
   await assert.rejects((await startClient(context, [], "malformed")).renewRequest(expired, 60, { timeoutMillis: 60_000 }), /has not listed/);
 });

@@ -6,7 +6,7 @@ export const RANGED_FIELD_NAMES = ["kind", "min_sequence", "last_epoch", "nonce"
 export const MAX_RANGED_LIFETIME_SECONDS = 360;
 const TRANSFER_NAME = "transfer";
 const REQUEST_KEY_SIZE = 24;
-const MAX_LIFETIME_EPOCHS = 256;
+export const MAX_LIFETIME_EPOCHS = 256;
 const MAX_EPOCHS_PER_SECOND = 2;
 const CHECKPOINT_LAG = 8;
 export function computeLastEpoch(checkpointNumber, lifetimeSeconds) {

@@ -22,12 +22,12 @@ export async function awaitRequestClosed(reader, expiresAt) {
         throw new Error("no certified checkpoint shows that the request has expired", { cause });
     }
 }
-export async function checkUnpaid(gateways, reader, verifier, signal) {
+export async function checkUnpaid(gateways, reader, verifier, requiredEpochs, signal) {
     let failure;
     await Promise.all(gateways.map(async (gateway) => {
         let paid;
         try {
-            for (const { attestations, ...claim } of await reader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, limit: 1 }, signal)) {
+            for (const { attestations, ...claim } of await reader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, limit: 1, requiredEpochs }, signal)) {
                 await verifier.verifyPacedClaim(claim, attestations, signal);
                 paid = claim;
             }

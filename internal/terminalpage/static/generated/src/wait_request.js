@@ -74,6 +74,10 @@ export class SaleReader {
             throw new RejectionError(`HTTP ${status} ${body.code}`, body.code === "overloaded", retryAfterMillis);
         if (status !== 200 || !Array.isArray(body.payments))
             throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
+        const [indexed, required] = [body.indexed_epochs, query.requiredEpochs];
+        if (body.payments.length === 0 && required && !(indexed && indexed.first <= required.first && indexed.last >= required.last)) {
+            throw new Error(`it has not searched all checkpoints from ${required.first} to ${required.last}`);
+        }
         if (body.payments.length === 0)
             await checkedNetwork;
         return Promise.all(body.payments.slice(0, limit).map(async (claim) => {
