@@ -140,7 +140,21 @@ func (c *Client) startWait(ctx context.Context, sale Sale) *saleWait {
 	for rank, gateway := range gateways[:count] {
 		go w.pollGateways(ctx, gateway, rank, time.Duration(rank)*proofDelay)
 	}
+	if !collector.IsKnown {
+		go w.addSpareGateways(ctx, proofDelay)
+	}
 	return w
+}
+
+// addSpareGateways polls further gateways, unless a payment is reported within failover.SpareWaitDelay.
+func (w *saleWait) addSpareGateways(ctx context.Context, proofDelay time.Duration) {
+	sleepFor(ctx, failover.SpareWaitDelay)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for count := 0; count < failover.SpareWaitCount && len(w.idleGateways) > 0 && w.firstReportTime.IsZero() && ctx.Err() == nil; count++ {
+		go w.pollGateways(ctx, w.idleGateways[0], failover.WaitFanout+count, proofDelay)
+		w.idleGateways = w.idleGateways[1:]
+	}
 }
 
 // pollGateways keeps one request open until ctx ends. It changes the gateway after a failure and, unless rank is 0, after each slice.

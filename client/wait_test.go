@@ -229,11 +229,21 @@ func TestWithheldReceiptOfASecondClaimDelaysNoWait(t *testing.T) {
 func TestShortWaitsDoNotAllGoToTheSameSilentGateways(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newSaleFixture(t, 0)
-		c := f.newClient(t, serveNothing, serveNothing, serveNothing, f.serveSale(1, 350))
+		c := f.newClient(t, serveNothing, serveNothing, serveNothing, serveNothing, serveNothing, f.serveSale(1, 350))
 		var received []ReceivedPayment
 		for count := 0; count < 64 && len(received) == 0; count++ {
 			received, _ = c.WaitForPayments(limitTime(t, time.Second), waitedSale)
 		}
+		f.requirePayments(t, received, 1)
+	})
+}
+
+func TestFirstWaitPassesFourSilentGatewaysWithinASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSaleFixture(t, 0)
+		c := f.newClient(t, serveNothing, serveNothing, serveNothing, serveNothing, f.serveSale(1, 350))
+		received, err := c.WaitForPayments(limitTime(t, time.Second), waitedSale)
+		require.NoError(t, err)
 		f.requirePayments(t, received, 1)
 	})
 }

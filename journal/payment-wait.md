@@ -147,3 +147,15 @@ A wait for every payment adds 0.1 s to the p99 of payments. These runs predate t
 
 Both SDKs checked a gateway's network only after an empty answer, which saved a request when the payment came first. That answer takes 3 s, so a shorter wait ended without a cause.
 The check now runs beside the request, and ends it on a mismatch. It costs one request for each gateway a minute. Against five real validators, `payment wait --timeout 300ms` names both network IDs.
+
+## Three faulty gateways
+
+With a fifth lying, 0.8% of new tills start with three faulty gateways, and took 5 s. That alone breaks a p99 near 1 s. A till cannot tell withholding from a late customer, so no timeout finds it.
+
+| Option | Verdict |
+|---|---|
+| Five requests in every wait | Not built. It adds two thirds to the waits of every sale, although a till that has had one proof starts with that gateway |
+| Check each gateway's status, and replace a silent one | Not built. A liar answers that |
+| **Two more gateways after 500 ms, until the first proof** | Chosen. By calculation it leaves 0.03% |
+
+A till whose three gateways all fail after its first proof still waits 5 s once.

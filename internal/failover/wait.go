@@ -10,6 +10,10 @@ const (
 	// Each request waits for WaitSlice, after which an unused gateway replaces a reporting one. WaitSliceTimeout replaces a silent one.
 	WaitSlice        = 3 * time.Second
 	WaitSliceTimeout = WaitSlice + 2*time.Second
+	// All three are faulty with probability 0.8%, and a wait cannot tell that from a late customer. So until one has proven a payment,
+	// a wait without a report adds SpareWaitCount reporting gateways after SpareWaitDelay, which leaves 0.03%.
+	SpareWaitCount = 2
+	SpareWaitDelay = 500 * time.Millisecond
 )
 
 const (

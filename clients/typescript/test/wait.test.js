@@ -124,6 +124,11 @@ for (const fanout of [1, 2, 3]) {
   });
 }
 
+test("a first wait passes four silent gateways before their slices end", async (context) => {
+  const { client } = await startClient(context, [...Array(4).fill("stall"), "honest"]);
+  assert.notEqual((await client.waitForPayments(sale, { timeoutMillis: 4900 })).length, 0);
+});
+
 test("the network check of a silent gateway does not hold a second connection in each call", async (context) => {
   const { client, statusRequests } = await startClient(context, ["stall"]);
   for (let repetition = 0; repetition < 2; repetition++) {

@@ -83,11 +83,21 @@ func (w *tillWait) startRequests() {
 			w.sendRequest(index, 0, 0)
 		}
 	}
+	if !owner.till.collector.IsKnown {
+		home.scheduleCall(roundToSteps(failover.SpareWaitDelay), w.addSpareGateways)
+	}
 	home.scheduleCall(roundToSteps(failover.WaitSliceTimeout), func() {
 		for rank := 0; rank < min(failover.WaitFanout, len(w.idleGateways)) && !w.isEnded; rank++ {
 			w.sendRequest(w.idleGateways[rank], 0, 0)
 		}
 	})
+}
+
+func (w *tillWait) addSpareGateways() {
+	for count := 0; count < failover.SpareWaitCount && len(w.idleGateways) > 0 && w.reportOffset == 0 && !w.isEnded; count++ {
+		w.sendRequest(w.idleGateways[0], time.Millisecond, 0)
+		w.idleGateways = w.idleGateways[1:]
+	}
 }
 
 func (w *tillWait) sendRequest(index protocol.ValidatorIndex, proofDelay, retryDelay time.Duration) {
