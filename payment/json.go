@@ -56,6 +56,9 @@ func (s *Signed) AppendJSON(buffer []byte) []byte {
 	buffer = time.Unix(int64(s.ExpiresAt), 0).UTC().AppendFormat(append(buffer, `","expires_at":"`...), time.RFC3339)
 	buffer = hex.AppendEncode(append(buffer, `","reference":"`...), s.Reference[:])
 	buffer = hex.AppendEncode(append(buffer, `","signature":"`...), s.Signature[:])
+	if s.HasCredentials() {
+		buffer = s.appendCredentialsJSON(buffer)
+	}
 	return append(buffer, `"}`...)
 }
 
@@ -68,19 +71,22 @@ func (s Signed) MarshalJSON() ([]byte, error) {
 }
 
 // fieldNames lists the JSON fields.
-var fieldNames = [...]string{
+var fieldNames = append([]string{
 	"payer", "sequence", "payee", "amount", "expires_at", "reference", "signature", "payment_id", "kind", "min_sequence", "last_epoch", "nonce", "replaces",
-}
+}, credentialNames[:]...)
 
-// These are indexes in fieldNames. Only version 2 has the fields from kindField on.
-const sequenceField, paymentIDField, kindField, replacesField = 1, 7, 8, 12
+// These are indexes in fieldNames. Only version 2 has the fields from kindField to replacesField.
+const sequenceField, paymentIDField, kindField, replacesField, firstCredentialField = 1, 7, 8, 12, 13
+
+// fieldSet tells which of fieldNames are present.
+type fieldSet [firstCredentialField + len(credentialNames)]bool
 
 // checkPresence returns an error unless the present fields are those of one version.
-func checkPresence(isPresent *[len(fieldNames)]bool, isRanged bool) error {
+func checkPresence(isPresent *fieldSet, isRanged bool) error {
 	switch {
 	case isRanged && isPresent[sequenceField]:
 		return &FieldError{"sequence", errors.New(`is not allowed with the field "kind", which takes min_sequence`)}
-	case !isRanged && slices.Contains(isPresent[kindField:], true):
+	case !isRanged && slices.Contains(isPresent[kindField:firstCredentialField], true):
 		return &FieldError{"kind", errors.New("is missing")}
 	}
 	for index, name := range fieldNames[:replacesField] {
@@ -97,7 +103,7 @@ func checkPresence(isPresent *[len(fieldNames)]bool, isRanged bool) error {
 // is always computed. It validates the whole input, so a direct call can replace json.Unmarshal.
 func (s *Signed) UnmarshalJSON(data []byte) error {
 	var decoded Signed
-	var isPresent [len(fieldNames)]bool
+	var isPresent fieldSet
 	scanner := jsonScanner{data: data}
 	if !scanner.skipToken('{') {
 		return scanner.newSyntaxError("a JSON object")
@@ -110,7 +116,7 @@ func (s *Signed) UnmarshalJSON(data []byte) error {
 		if !isString || !scanner.skipToken(':') {
 			return scanner.newSyntaxError("a field name and ':'")
 		}
-		index := slices.Index(fieldNames[:], string(name))
+		index := slices.Index(fieldNames, string(name))
 		if index < 0 {
 			return &FieldError{string(name), errors.New("is an unknown field")}
 		}
@@ -159,6 +165,9 @@ func (s *Signed) setField(name string, value []byte) (err error) {
 	case "payment_id":
 		err = new(ID).UnmarshalText(value)
 	default:
+		if index := slices.Index(credentialNames[:], name); index >= 0 {
+			return s.setCredential(index, value)
+		}
 		err = s.setRangedField(name, value)
 	}
 	return err

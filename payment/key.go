@@ -11,30 +11,67 @@ import (
 // ErrInvalidSignature is the error of Signed.Verify.
 var ErrInvalidSignature = errors.New("signature is not the payer's signature of this payment on this network")
 
-// Key is the private key of an account. It is safe for concurrent use.
-type Key struct{ privateKey ed25519.PrivateKey }
+// Key is the private key that signs for an account. It is safe for concurrent use.
+type Key struct {
+	privateKey ed25519.PrivateKey
+	account    Address
+}
 
-// NewKey derives a key from its Ed25519 seed.
-func NewKey(seed [32]byte) *Key { return &Key{privateKey: ed25519.NewKeyFromSeed(seed[:])} }
+// NewKey derives a key from its Ed25519 seed. Its account is its public key.
+func NewKey(seed [32]byte) *Key {
+	privateKey := ed25519.NewKeyFromSeed(seed[:])
+	return &Key{privateKey: privateKey, account: Address(privateKey[ed25519.SeedSize:])}
+}
+
+// WithAccount returns the same key as the signer of account, whose own key it has replaced (R26).
+func (k *Key) WithAccount(account Address) *Key {
+	return &Key{privateKey: k.privateKey, account: account}
+}
 
 // GetSeed returns the secret from which NewKey has derived the key.
 func (k *Key) GetSeed() [32]byte { return [32]byte(k.privateKey.Seed()) }
 
-// GetAddress returns the address of the key.
-func (k *Key) GetAddress() Address { return Address(k.privateKey[ed25519.SeedSize:]) }
+// GetAddress returns the address of the key's account.
+func (k *Key) GetAddress() Address { return k.account }
+
+// GetPublicKey differs from GetAddress only after WithAccount.
+func (k *Key) GetPublicKey() Address { return Address(k.privateKey[ed25519.SeedSize:]) }
+
+// getSignerCredential returns the value of Credentials.Signer for the key.
+func (k *Key) getSignerCredential() Address {
+	if k.account == k.GetPublicKey() {
+		return Address{}
+	}
+	return k.GetPublicKey()
+}
+
+// SignDigest signs the SHA-256 of a message that starts with its own domain.
+func (k *Key) SignDigest(digest Hash) Signature {
+	return Signature(ed25519.Sign(k.privateKey, digest[:]))
+}
 
 // Sign sets fields.Payer to the address of the key and signs the payment. It raises Sequence to MinSequence.
 func (k *Key) Sign(network NetworkID, fields Payment) (Signed, ID) {
 	fields.Payer, fields.Sequence = k.GetAddress(), max(fields.Sequence, fields.MinSequence)
-	id := fields.ComputeID(network)
-	return Signed{Payment: fields, Signature: Signature(ed25519.Sign(k.privateKey, id[:]))}, id
+	return k.signPayment(network, fields, Credentials{})
 }
 
-// Verify checks the signature by ZIP-215, rejects a payer key of small order, and returns the payment ID.
+func (k *Key) signPayment(network NetworkID, fields Payment, credentials Credentials) (Signed, ID) {
+	id := fields.ComputeID(network)
+	signed := Signed{Payment: fields, Signature: k.SignDigest(Hash(id))}
+	credentials.Signer = k.getSignerCredential()
+	signed.SetCredentials(credentials)
+	return signed, id
+}
+
+// Verify checks the signatures by ZIP-215, rejects a key of small order, and returns the payment ID.
+// Only validators can tell whether GetSigner is the present signer of the account.
 func (s *Signed) Verify(network NetworkID) (ID, error) {
 	id := s.ComputeID(network)
-	if !edverify.Verify(&edverify.Item{PublicKey: s.Payer, Message: id, Signature: s.Signature}) {
-		return id, ErrInvalidSignature
+	for _, item := range s.AppendSignatureItems(make([]edverify.Item, 0, 2), network, id) {
+		if !edverify.Verify(&item) {
+			return id, ErrInvalidSignature
+		}
 	}
 	return id, nil
 }

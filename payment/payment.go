@@ -4,6 +4,7 @@ package payment
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"unique"
 
 	"voltra.dev/voltra/internal/merkle"
 )
@@ -43,7 +44,7 @@ type Payment struct {
 
 	// Kind is KindExact only if the fields after it are zero.
 	Kind Kind
-	// Nonce gives each signing of one request its own ID.
+	// Nonce gives each signing of one request its own ID. In a capture it is the number of the voucher.
 	Nonce uint16
 	// MinSequence is the lowest Sequence that validators can choose.
 	MinSequence uint64
@@ -53,10 +54,11 @@ type Payment struct {
 	Replaced ReplacedRequests
 }
 
-// Signed is a payment with the payer's signature over its ID.
+// Signed is a payment with the signature over its ID, and any Credentials.
 type Signed struct {
 	Payment
-	Signature Signature
+	Signature   Signature
+	credentials unique.Handle[Credentials]
 }
 
 // GetCoin returns the coin that the payment spends.

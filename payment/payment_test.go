@@ -53,7 +53,7 @@ func TestVerifyChecksEverySignedByte(t *testing.T) {
 	for index := range FieldsSize {
 		fields := [FieldsSize]byte(signed.AppendFields(nil))
 		fields[index] ^= 1
-		invalid = append(invalid, Signed{DecodeFields(&fields), signed.Signature})
+		invalid = append(invalid, Signed{Payment: DecodeFields(&fields), Signature: signed.Signature})
 	}
 	for _, changed := range invalid {
 		if _, err := changed.Verify(NetworkID{2}); !errors.Is(err, ErrInvalidSignature) {

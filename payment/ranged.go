@@ -39,10 +39,16 @@ const (
 	// KindTransfer is a ranged payment, of version 2. It spends any one coin from MinSequence on,
 	// and only if the ledger has not settled its request for its payer.
 	KindTransfer
+	// KindLock is a ranged payment from a reserve to itself. It raises the deadline of the reserve to ExpiresAt (R25).
+	KindLock
+	// KindCapture is a ranged payment from a reserve to its operator, for a Voucher.
+	KindCapture
+	// KindRelease is a ranged payment from a reserve to its owner, after the deadline.
+	KindRelease
 )
 
-// transferName is the JSON form of KindTransfer. KindExact has none.
-const transferName = "transfer"
+// kindNames holds the JSON form of each Kind.
+var kindNames = []string{KindExact: "", KindTransfer: "transfer", KindLock: "lock", KindCapture: "capture", KindRelease: "release"}
 
 // RequestID identifies one request together with one payer.
 type RequestID [16]byte
@@ -109,15 +115,18 @@ func (p *Payment) ValidateKind() error {
 		if p.MinSequence != 0 || p.LastEpoch != 0 || p.Nonce != 0 || p.Replaced != (ReplacedRequests{}) {
 			return &FieldError{"kind", errors.New("is missing, but min_sequence, last_epoch, nonce or replaces is set")}
 		}
-	case KindTransfer:
+	case KindTransfer, KindLock, KindCapture, KindRelease:
 		if err := validateLastEpoch(p.LastEpoch); err != nil {
 			return &FieldError{"last_epoch", err}
 		}
 		if err := p.Replaced.validateKeys(); err != nil {
 			return &FieldError{"replaces", err}
 		}
+		if p.IsOfReserve() {
+			return p.validateReserveFields()
+		}
 	default:
-		return &FieldError{"kind", fmt.Errorf("is %d, expected at most %d", p.Kind, KindTransfer)}
+		return &FieldError{"kind", fmt.Errorf("is %d, expected at most %d", p.Kind, KindRelease)}
 	}
 	return nil
 }

@@ -4,15 +4,16 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 )
 
 // RangedFields holds the JSON fields that version 2 adds to a payment. All are empty for KindExact.
 type RangedFields struct {
-	Kind        string `json:"kind,omitempty" enum:"transfer" doc:"Present in a payment of version 2"`
+	Kind        string `json:"kind,omitempty" enum:"transfer,lock,capture,release" doc:"Present in a payment of version 2"`
 	MinSequence string `json:"min_sequence,omitempty" pattern:"^[0-9]+$" doc:"Version 2: the lowest sequence number that the payment can spend"`
 	LastEpoch   string `json:"last_epoch,omitempty" pattern:"^[0-9]+$" doc:"Version 2: the last epoch in which the payment can apply"`
-	Nonce       string `json:"nonce,omitempty" pattern:"^[0-9]+$" doc:"Version 2: a random number below 65536 that tells signatures of one request apart"`
+	Nonce       string `json:"nonce,omitempty" pattern:"^[0-9]+$" doc:"Version 2: a random number below 65536 that tells signatures of one request apart, or the number of a captured voucher"`
 	Replaces    string `json:"replaces,omitempty" pattern:"^([0-9a-fA-F]{48}){1,4}$" doc:"Version 2: the payer's unpaid requests that the payment cancels"`
 }
 
@@ -22,7 +23,7 @@ func (p *Payment) GetRangedFields() RangedFields {
 		return RangedFields{}
 	}
 	return RangedFields{
-		Kind: transferName, MinSequence: strconv.FormatUint(p.MinSequence, 10), LastEpoch: strconv.FormatUint(p.LastEpoch, 10),
+		Kind: kindNames[p.Kind], MinSequence: strconv.FormatUint(p.MinSequence, 10), LastEpoch: strconv.FormatUint(p.LastEpoch, 10),
 		Nonce: strconv.Itoa(int(p.Nonce)), Replaces: hex.EncodeToString([]byte(p.Replaced.encoded)),
 	}
 }
@@ -45,8 +46,9 @@ func (p *Payment) SetRangedFields(fields RangedFields) error {
 func (p *Payment) setRangedField(name string, value []byte) (err error) {
 	switch name {
 	case "kind":
-		if p.Kind = KindTransfer; string(value) != transferName {
-			return fmt.Errorf("is %.32q, expected %q", value, transferName)
+		index := slices.Index(kindNames, string(value))
+		if p.Kind = Kind(max(index, int(KindTransfer))); index < int(KindTransfer) {
+			return fmt.Errorf("is %.32q, expected one of %q", value, kindNames[KindTransfer:])
 		}
 	case "min_sequence":
 		p.MinSequence, err = parseDecimal(string(value))
@@ -68,7 +70,8 @@ func (p *Payment) setRangedField(name string, value []byte) (err error) {
 
 // appendRangedJSON appends the fields of GetRangedFields after an unterminated string, and leaves the last one unterminated.
 func (p *Payment) appendRangedJSON(buffer []byte) []byte {
-	buffer = strconv.AppendUint(append(buffer, `","kind":"`+transferName+`","min_sequence":"`...), p.MinSequence, 10)
+	buffer = append(append(buffer, `","kind":"`...), kindNames[p.Kind]...)
+	buffer = strconv.AppendUint(append(buffer, `","min_sequence":"`...), p.MinSequence, 10)
 	buffer = strconv.AppendUint(append(buffer, `","last_epoch":"`...), p.LastEpoch, 10)
 	buffer = strconv.AppendUint(append(buffer, `","nonce":"`...), uint64(p.Nonce), 10)
 	if p.Replaced.CountKeys() > 0 {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
 	"voltra.dev/voltra/internal/edverify"
 )
 
@@ -98,22 +96,24 @@ func (s Secret) SignVoid(network NetworkID, target *Signed) (Void, error) {
 // SignVoid returns a void of a payment whose payer or payee is the address of the key.
 // For the payee, the error is ErrInvalidSignature if that is the error of target.Verify.
 func (k *Key) SignVoid(network NetworkID, target *Signed) (Void, error) {
-	void := Void{Target: *target}
+	void, credentials := Void{Target: *target}, target.GetCredentials()
 	switch k.GetAddress() {
 	case target.Payer:
 		void.Authority, void.Target.Signature = AuthorityPayer, Signature{}
+		credentials.Signer = k.getSignerCredential()
 	case target.Payee:
-		void.Authority = AuthorityPayee
+		void.Authority, credentials.PayeeSigner = AuthorityPayee, k.getSignerCredential()
 	default:
 		return Void{}, fmt.Errorf("the key's address %s is neither the payer nor the payee of the payment", k.GetAddress())
 	}
+	void.Target.SetCredentials(credentials)
 	copy(void.Proof[:], k.signVoidDigest(target.ComputeID(network)))
 	return void.ConcealCredentials(network)
 }
 
 func (k *Key) signVoidDigest(id ID) []byte {
-	digest := ComputeVoidDigest(id)
-	return ed25519.Sign(k.privateKey, digest[:])
+	signature := k.SignDigest(ComputeVoidDigest(id))
+	return signature[:]
 }
 
 // ConcealCredentials returns a shop's void with a proof in place of the target's signature,
@@ -123,7 +123,7 @@ func (v Void) ConcealCredentials(network NetworkID) (Void, error) {
 		return v, nil
 	}
 	id := v.Target.ComputeID(network)
-	proof, isValid := edverify.ProveSignature(&edverify.Item{PublicKey: v.Target.Payer, Message: id, Signature: v.Target.Signature}, ComputeVoidDigest(id))
+	proof, isValid := edverify.ProveSignature(&edverify.Item{PublicKey: v.Target.GetSigner(), Message: id, Signature: v.Target.Signature}, ComputeVoidDigest(id))
 	if !isValid {
 		return Void{}, ErrInvalidSignature
 	}
@@ -151,6 +151,8 @@ func (v *Void) ValidateStored() error {
 	switch {
 	case int(v.Authority) >= len(authorityNames):
 		return &FieldError{"authority", fmt.Errorf("is %d, expected less than %d", v.Authority, len(authorityNames))}
+	case v.Target.IsOfReserve(): // R25
+		return &FieldError{"kind", errors.New("is that of a reserve, whose payments have no void")}
 	case v.Authority == AuthorityPayer && v.Target.Signature != Signature{}:
 		return &FieldError{"signature", errors.New(`is not zero, as the authority "payer" requires`)}
 	case v.HasSignatureProof() && !v.Authority.isShop():
@@ -180,14 +182,14 @@ func (v *Void) AppendSignatureItems(items []edverify.Item, id ID) []edverify.Ite
 	digest := ComputeVoidDigest(id)
 	switch {
 	case v.Authority == AuthorityPayer:
-		return append(items, edverify.Item{PublicKey: v.Target.Payer, Message: digest, Signature: Signature(v.Proof[:])})
+		return append(items, edverify.Item{PublicKey: v.Target.GetSigner(), Message: digest, Signature: Signature(v.Proof[:])})
 	case v.HasSignatureProof():
-		items = append(items, (*edverify.SignatureProof)(&v.SignatureProof).GetItem(v.Target.Payer, id, digest))
+		items = append(items, (*edverify.SignatureProof)(&v.SignatureProof).GetItem(v.Target.GetSigner(), id, digest))
 	default:
-		items = append(items, edverify.Item{PublicKey: v.Target.Payer, Message: id, Signature: v.Target.Signature})
+		items = append(items, edverify.Item{PublicKey: v.Target.GetSigner(), Message: id, Signature: v.Target.Signature})
 	}
 	if v.Authority == AuthorityPayee {
-		return append(items, edverify.Item{PublicKey: v.Target.Payee, Message: digest, Signature: Signature(v.Proof[:])})
+		return append(items, edverify.Item{PublicKey: v.Target.GetPayeeSigner(), Message: digest, Signature: Signature(v.Proof[:])})
 	}
 	if v.Authority == AuthorityReferenceKey {
 		return append(items, edverify.Item{PublicKey: Address(v.Proof[:]), Message: digest, Signature: Signature(v.Proof[len(Address{}):])})

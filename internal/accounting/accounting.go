@@ -19,6 +19,8 @@ const (
 	DepositTooSmall
 	// RequestSettled means that an earlier payment of the payer has paid or cancelled the request of a ranged payment (R17). It is permanent.
 	RequestSettled
+	// RegisterForbids means that an earlier payment of a reserve has used the voucher's number, or has a later deadline than the release (R25). It is permanent.
+	RegisterForbids
 )
 
 // HasAny reports whether v has one of the given violations.

@@ -24,6 +24,14 @@ type signedPayment struct {
 	Signature string `json:"signature" pattern:"^[0-9a-fA-F]{128}$" doc:"Ed25519 signature of the 32 bytes of the payment ID"`
 	PaymentID string `json:"payment_id,omitempty" pattern:"^[0-9a-fA-F]{64}$" doc:"Ignored: the validator computes the ID"`
 	payment.RangedFields
+
+	Signer           string `json:"signer,omitempty" doc:"The key that has signed, as an address, if it has replaced that of the account"`
+	PayeeSigner      string `json:"payee_signer,omitempty" doc:"The same for the proof of a void with the authority payee"`
+	Owner            string `json:"owner,omitempty" doc:"Lock and capture: the owner of the reserve"`
+	Operator         string `json:"operator,omitempty" doc:"Lock and release: the operator of the reserve"`
+	VoucherKey       string `json:"voucher_key,omitempty" doc:"The voucher key of the reserve, if that is not its owner"`
+	VoucherAmount    string `json:"voucher_amount,omitempty" pattern:"^[0-9]+$" doc:"Capture: the amount of the voucher"`
+	VoucherSignature string `json:"voucher_signature,omitempty" pattern:"^[0-9a-fA-F]{128}$" doc:"Capture: the signature of the voucher"`
 }
 
 // paymentVoid is the schema of payment.Void.

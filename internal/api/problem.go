@@ -41,6 +41,10 @@ var declineDetails = map[gateway.Decline]string{
 	gateway.DeclineSequenceTooFar:    "sequence or min_sequence is too far ahead of the payer's next_sequence",
 	gateway.DeclineDepositTooSmall:   "the payee has no account, and the amount is below the network's minimum first deposit",
 	gateway.DeclineUnknownPayer:      "the payer has no account, so the payment has no sequence number that a void could spend",
+	gateway.DeclineWrongSigner:       "the key that has signed is not the present signer of the account",
+	gateway.DeclineKeyRecordDenied:   "the payee is a key record that exists, or the payer is not the recovery account, or the account has one already",
+	gateway.DeclineReserveLocked:     "the network's time floor has not reached the deadline of the reserve",
+	gateway.DeclineVoucherUsed:       "an earlier capture has used the number of the voucher",
 	gateway.DeclineAmountTooLarge:    "the amount exceeds the total supply",
 }
 

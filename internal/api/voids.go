@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 
+	"voltra.dev/voltra/internal/edverify"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
@@ -25,8 +26,10 @@ func (i *submitInput) decodeBody(body []byte) error {
 // It conceals the credentials of a valid void, so that no other validator can turn a cancellation into its payment.
 func (s *Server) verifySubmission(submitted *lane.Payment, void *payment.Void) *problem {
 	if void == nil {
-		if !s.verifier.verifySignature(submitted.GetSignatureItem()) {
-			return errInvalidSignature
+		for _, item := range submitted.AppendSignatureItems(make([]edverify.Item, 0, 2), s.config.NetworkID, submitted.ID) {
+			if !s.verifier.verifySignature(item) {
+				return errInvalidSignature
+			}
 		}
 		return nil
 	}

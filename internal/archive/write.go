@@ -233,6 +233,11 @@ func (w *rowWriter) setPayments(applied []*lane.Payment) (changed []uint32) {
 	for leafIndex, spend := range applied {
 		payer, payee := w.resolveIndex(spend.PayerIndex, &spend.Payer), w.resolveIndex(spend.PayeeIndex, &spend.Payee)
 		rows[leafIndex], changed = paymentRow{payer: payer, payee: payee, fields: spend.Payment, id: spend.ID}, append(changed, payer, payee)
+		if spend.IsOfReserve() {
+			if register, exists := w.state.FindIndex(new(spend.GetRegister())); exists {
+				changed = append(changed, register)
+			}
+		}
 	}
 	w.setRecord(w.state.GetHeader().Number, rows)
 	return changed

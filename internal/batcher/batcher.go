@@ -266,6 +266,8 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 		switch next.isBehindGap = next.Sequence > chain.NextSequence; {
 		case hasMoved, b.hasForged[next.gateway], target.Rules.CheckEntry(&next.Payment, target.Epoch) != nil, b.chains.IsSettledEarlier(chain, &next.Payment):
 			b.releasePayment(next)
+		case target.Rules.CheckAuthority(&next.Payment, b.config.Ledger) != nil: // R26
+			b.releasePayment(next)
 		case next.Sequence >= chain.NextSequence && b.isSuperseded(target, &next.Payment): // Its gateway forwards it to the sequencer.
 			b.releasePayment(next)
 		case b.isCoinSelected(&next.Payment) || !b.needsEntry(target, &next.Payment, next.isLeftOut):
@@ -281,7 +283,7 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 		case len(b.selected) < limit:
 			b.chains.AddEntry(chain, &next.Payment, target.Lane, target.Epoch)
 			b.selectPayment(next)
-			recordCount += next.CountRecords()
+			recordCount, limit = recordCount+next.CountRecords(), limit+1-next.CountSlots()
 		default:
 			b.chains.AddEntry(chain, &next.Payment, target.Lane, target.Epoch) // The payer's later payments keep their priority in the queue.
 			b.requeuePayment(next)
@@ -294,6 +296,7 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 		isDue := !next.IsRanged() && now.Sub(next.queuedAt) > maxReorderTime && next.Sequence > chain.NextSequence && isPermitted
 		if isDue && len(b.selected) < limit && !b.isCoinSelected(&next.Payment) && b.isPayable(&next.Payment) {
 			b.selectPayment(next)
+			limit += 1 - next.CountSlots()
 		} else {
 			b.requeuePayment(next)
 		}
@@ -437,14 +440,17 @@ func (b *Batcher) canOvertake(target Target, entry snow.Entry) bool {
 func (b *Batcher) findForgers() []protocol.ValidatorIndex {
 	b.items = b.items[:0]
 	for _, selected := range b.selected {
-		b.items = append(b.items, selected.GetSignatureItem())
+		b.items = selected.AppendSignatureItems(b.items, b.config.Members.NetworkID, selected.ID)
 	}
 	if edverify.VerifyAll(b.items) {
 		return nil
 	}
 	var forgers []protocol.ValidatorIndex
-	for index, selected := range b.selected {
-		if !slices.Contains(forgers, selected.gateway) && !edverify.Verify(&b.items[index]) {
+	for _, selected := range b.selected {
+		if slices.Contains(forgers, selected.gateway) {
+			continue
+		}
+		if _, err := selected.Verify(b.config.Members.NetworkID); err != nil {
 			forgers = append(forgers, selected.gateway)
 		}
 	}

@@ -9,15 +9,19 @@ import (
 
 const (
 	signatureSize  = len(payment.Signature{})
-	maxForwardSize = 1 + payment.MaxEncodedSize + signatureSize
-	// voidTailSize exceeds payment.MaxExtensionSize, so the length of a forward tells a void from a payment.
+	maxForwardSize = 1 + payment.FieldsSize + signatureSize + maxOptionalSize
+	// maxOptionalSize bounds the extension and the credentials together. Those of a capture are the largest.
+	maxOptionalSize = payment.RangedFieldsSize + 8 + payment.MaxCredentialsSize
+	_               = uint(maxOptionalSize - (payment.MaxExtensionSize + 1 + 2*len(payment.Address{})))
+	// voidTailSize exceeds maxOptionalSize, so the length of a forward tells a void from a payment.
 	voidTailSize = 1 + len(payment.Void{}.Proof) + len(payment.Void{}.SignatureProof)
-	_            = uint(voidTailSize - payment.MaxExtensionSize)
+	_            = uint(voidTailSize - maxOptionalSize)
 )
 
-// EncodeForward returns the message that hands a payment to a batcher: its fields and its signature.
+// EncodeForward returns the message that hands a payment to a batcher: its fields, its signature and any credentials.
 func EncodeForward(signed *payment.Signed) []byte {
-	return append(signed.AppendEncoded(append(make([]byte, 0, maxForwardSize), byte(wire.KindForward))), signed.Signature[:]...)
+	message := signed.AppendEncoded(append(make([]byte, 0, 1+payment.MaxEncodedSize+signatureSize), byte(wire.KindForward)))
+	return signed.AppendCredentials(append(message, signed.Signature[:]...))
 }
 
 // DecodeForward is the inverse of EncodeForward. It does not verify the signature.
@@ -29,13 +33,15 @@ func DecodeForward(message []byte) (payment.Signed, bool) {
 // decodeSigned discards the unsigned Sequence of a ranged payment, which the batcher chooses.
 func decodeSigned(message []byte) (signed payment.Signed, isValid bool) {
 	fields, rest, err := payment.DecodePayment(message[min(len(message), 1):])
-	if err != nil || len(rest) != signatureSize {
+	if err != nil || len(rest) < signatureSize {
 		return signed, false
 	}
 	if fields.IsRanged() {
 		fields.Sequence = fields.MinSequence
 	}
-	return payment.Signed{Payment: fields, Signature: payment.Signature(rest)}, true
+	signed = payment.Signed{Payment: fields, Signature: payment.Signature(rest)}
+	err = signed.DecodeCredentials(rest[signatureSize:])
+	return signed, err == nil && signed.ValidateCredentials() == nil
 }
 
 // EncodeVoidForward returns the message that hands a void to a batcher: the forward of its target, its authority and its proofs.

@@ -223,6 +223,9 @@ func (b *VoidBatcher) needsEntry(target Target, queued *queuedVoid) bool {
 	if target.Rules.CheckEntry(entry, target.Epoch) != nil || b.chains.IsSettledEarlier(b.chains.GetChain(entry), entry) {
 		return false
 	}
+	if target.Rules.CheckVoidAuthority(&void, b.config.Ledger) != nil { // R26
+		return false
+	}
 	if id, isPacked := b.payments.getPackedEntries(target.Epoch)[entry.GetCoin()]; isPacked && (id != entry.ID || queued.Authority == payment.AuthorityUnpayable) {
 		return false
 	}

@@ -60,8 +60,8 @@ type Config struct {
 	Keyring  protocol.Keyring
 	Cache    protocol.Cache
 	Actions  *protocol.Actions
-	Previous *ledger.Header // the last applied snapshot
-	Keys     lane.KeySource // of the accounts of Previous; called inside jobs
+	Previous *ledger.Header   // the last applied snapshot
+	Keys     lane.Authorities // of the accounts of Previous; called inside jobs
 	// PreviousBundle formed Previous, and is nil after a start. Peers that lack a part of it can still request that.
 	PreviousBundle *Bundle
 	Lanes          Lanes

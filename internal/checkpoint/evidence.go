@@ -69,7 +69,7 @@ func verifyForkProof(keyring protocol.Keyring, previous *ledger.Header, proof Fo
 }
 
 // isSignedInvalidBatch runs in a job. It reports whether the batcher has signed sealed and sealed breaks the rules of its epoch.
-func isSignedInvalidBatch(members *membership.Configuration, keyring protocol.Keyring, keys lane.KeySource, previous *ledger.Header, sealed *lane.Sealed) bool {
+func isSignedInvalidBatch(members *membership.Configuration, keyring protocol.Keyring, keys lane.Authorities, previous *ledger.Header, sealed *lane.Sealed) bool {
 	batcher, isKnown := findBatcher(previous, &sealed.Header)
 	if !isKnown || !keyring.Verify(protocol.SignedDigest{Signer: batcher, Digest: sealed.Hash, Signature: sealed.Signature}) {
 		return false

@@ -14,6 +14,7 @@ import (
 	"voltra.dev/voltra/internal/broadcast"
 	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -151,7 +152,7 @@ func (s testSample) IsSubscriber(peer protocol.ValidatorIndex) bool {
 func (node *testNode) restoreCoordinator(actions *protocol.Actions) *Coordinator {
 	n := node.network
 	coordinator := NewCoordinator(Config{
-		Members: n.members, Self: node.self, Keyring: getKeyring(int(node.self)), Actions: actions, Previous: n.previous, Keys: getTestAccounts(),
+		Members: n.members, Self: node.self, Keyring: getKeyring(int(node.self)), Actions: actions, Previous: n.previous, Keys: ledger.NewState(n.genesis, getTestAccounts()),
 		Requests: NewRequestQueue(egress.NewScheduler(), len(n.members.Validators)), Lanes: &node.lanes, ViewTimeout: testViewTimeout, OnCertificate: node.checkCertificate, OnBundle: node.checkBundle,
 		Sample: testSample{}, Reviewer: &node.reviewer,
 		EncodeBroadcast: func(topic broadcast.Topic, payload []byte, _ float64) []protocol.Message {

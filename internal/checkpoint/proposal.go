@@ -52,7 +52,7 @@ func DecodeProposal(members *membership.Configuration, cache protocol.Cache, enc
 }
 
 // VerifyProposal checks every condition for a vote on a proposal that follows the snapshot previous.
-func VerifyProposal(members *membership.Configuration, keyring protocol.Keyring, cache protocol.Cache, previous *ledger.Header, keys lane.KeySource, encoded []byte) (*Proposal, error) {
+func VerifyProposal(members *membership.Configuration, keyring protocol.Keyring, cache protocol.Cache, previous *ledger.Header, keys lane.Authorities, encoded []byte) (*Proposal, error) {
 	root := previous.ComputeRoot()
 	return checkProposal(members, cache, "checkpoint/verify/"+string(root[:]), encoded, func(draft *Draft) error {
 		// R12: a proposal gets no vote from a validator with another root.

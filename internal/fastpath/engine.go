@@ -64,7 +64,7 @@ type Config struct {
 	Self    protocol.ValidatorIndex
 	Keyring protocol.Keyring
 	Cache   protocol.Cache
-	Ledger  lane.KeySource
+	Ledger  lane.Authorities
 	Actions *protocol.Actions
 	Egress  *egress.Scheduler
 	// Random has a secret seed.

@@ -30,6 +30,7 @@ func (t *Tracker) FindUncertainAccounts(open iter.Seq[*lane.Payment]) map[paymen
 		debit, funding, deposit := accountChange{spend.Payer, false}, accountChange{spend.Payer, true}, accountChange{spend.Payee, true}
 		switch violations := t.CheckPayment(spend); {
 		case violations.HasAny(accounting.CoinSpent | accounting.RequestSettled): // No entry of a final coin or a settled request changes an account.
+		case violations.HasAny(accounting.RegisterForbids):
 		case violations.HasAny(accounting.SequenceGap) && !isPossible[debit]:
 			dependents[debit] = append(dependents[debit], spend)
 		case violations.HasAny(accounting.InsufficientFunds) && !isPossible[funding]:
@@ -37,6 +38,9 @@ func (t *Tracker) FindUncertainAccounts(open iter.Seq[*lane.Payment]) map[paymen
 		case violations.HasAny(accounting.DepositTooSmall) && !isPossible[deposit]:
 			dependents[deposit] = append(dependents[deposit], spend)
 		default:
+			if spend.IsOfReserve() {
+				accounts[spend.GetRegister()] = struct{}{}
+			}
 			for _, change := range [2]accountChange{debit, {spend.Payee, isCredit(spend)}} {
 				accounts[change.address], isPossible[change] = struct{}{}, true
 				pending = append(pending, dependents[change]...)

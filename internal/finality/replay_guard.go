@@ -97,6 +97,8 @@ func (g *ReplayGuard) checkEntry(epoch uint64, entry *lane.Payment) entryVerdict
 		}
 	case violations.HasAny(accounting.RequestSettled) || g.tracker.IsBehindEarlierSpend(entry, epoch): // R5
 		return entryOpposed
+	case violations.HasAny(accounting.RegisterForbids): // R25
+		return entryOpposed
 	case violations&^accounting.SequenceGap != 0, violations != 0 && !g.hasPredecessor(epoch, entry), g.hasOtherOpenCoin(entry):
 		return entrySuspended
 	}

@@ -57,8 +57,9 @@ type epochState struct {
 	deltas     deltaTable
 	spendIndex hashindex.Index
 	spends     []*lane.Payment
-	requests   requestIndex    // those that spends have settled
-	blocked    []*lane.Payment // in order of decision
+	requests   requestIndex               // those that spends have settled
+	registers  map[payment.Address]uint64 // those of the reserves among spends
+	blocked    []*lane.Payment            // in order of decision
 }
 
 // NewTracker returns a Tracker that calls onFinal once for each payment that becomes final by rounds.
@@ -117,7 +118,9 @@ func (t *Tracker) getAccount(account accountRef, epoch uint64) (result ledger.Ac
 // GetAccount returns an account after all final payments.
 func (t *Tracker) GetAccount(address *payment.Address) (ledger.Account, bool) {
 	account, exists, _ := t.getAccount(t.resolveAccount(address, lane.NoIndex), t.epochs[1].number)
-	return account, exists
+	register := t.getLiveRegister(address)
+	account.NextSequence = max(account.NextSequence, register)
+	return account, exists || register > 0
 }
 
 // GetPayer returns the payer's account after all final payments.
@@ -147,6 +150,9 @@ func (t *Tracker) CheckPayment(spend *lane.Payment) accounting.Violations {
 	violations := t.GetPayer(spend).CheckDebit(spend.Sequence, spend.Amount) | t.checkCredit(spend, t.epochs[1].number)
 	if t.IsSettled(spend) {
 		violations |= accounting.RequestSettled
+	}
+	if t.IsForbidden(spend) {
+		violations |= accounting.RegisterForbids
 	}
 	return violations
 }
@@ -232,6 +238,9 @@ func (t *Tracker) finalizeEntry(entry Finalized) (isBlocked bool) {
 	if t.IsSettled(spend) { // R17: the entry can never apply.
 		return false
 	}
+	if t.IsForbidden(spend) { // R25: nor can this one.
+		return false
+	}
 	if payer.CheckDebit(spend.Sequence, spend.Amount) != 0 || !t.isDepositAllowed(spend, entry.Epoch) {
 		t.blockedPayers.addAddress(&spend.Payer)
 		return true
@@ -246,6 +255,9 @@ func (t *Tracker) finalizeEntry(entry Finalized) (isBlocked bool) {
 	live.spends = append(live.spends, spend)
 	if spend.IsRanged() {
 		t.settleRequests(live, payerRef, spend)
+	}
+	if spend.IsOfReserve() {
+		t.updateRegister(live, spend)
 	}
 	t.onFinal(entry)
 	if t.blockedPayers.mayHaveAddress(&spend.Payer) {

@@ -92,13 +92,15 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 			overload = OverloadNone
 		}
 	}
-	switch {
+	switch denial := g.checkAuthority(candidate); {
 	case !isLive && candidate.Amount > g.config.Ledger.GetHeader().TotalSupply:
 		decline, overload = DeclineAmountTooLarge, OverloadNone
 	case !isLive && g.isExpired(now, candidate):
 		decline, overload = DeclineExpired, OverloadNone
 	case !isLive && errors.Is(g.checkEntry(candidate), lane.ErrLastEpochTooFar):
 		decline, overload = DeclineLastEpochTooFar, OverloadNone
+	case !hasEntry && denial != "":
+		decline, overload = denial, OverloadNone
 	case !isLive && decline == DeclineSequenceTooFar:
 		overload = OverloadNone
 	case overload != OverloadNone || isFirstAttempt && !hasEntry && priority == payerchain.PriorityBlocked && !g.acquireBlockedCapacity(tracked):

@@ -33,6 +33,9 @@ func (g *Gateway) awaitsConfirmation(now time.Time, tracked *trackedPayment, dec
 func (g *Gateway) submitVoid(now time.Time, void unconfirmedVoid) (isHandled bool) {
 	candidate := void.submission.Payment
 	decline := g.checkVoid(now, candidate)
+	if g.getOpenRules().CheckVoidAuthority(void.submission.Void, g.config.Ledger) != nil {
+		decline = DeclineWrongSigner
+	}
 	if decline == "" {
 		g.trackSubmission(now, void.submission)
 		return true

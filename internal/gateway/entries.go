@@ -52,8 +52,13 @@ func (g *Gateway) isInHistory(candidate *lane.Payment) bool {
 
 // checkEntry returns why no batch of the open epoch can hold a payment or the entry of a void.
 func (g *Gateway) checkEntry(entry *lane.Payment) error {
+	return g.getOpenRules().CheckEntry(entry, g.config.Ledger.GetHeader().Number+2)
+}
+
+// getOpenRules returns the rules of the open epoch that concern a single entry.
+func (g *Gateway) getOpenRules() lane.Rules {
 	header := g.config.Ledger.GetHeader()
-	return lane.Rules{TimeMillis: header.TimeMillis, TimeFloorMillis: header.GetTimeFloorMillis(1)}.CheckEntry(entry, header.Number+2)
+	return lane.Rules{TimeMillis: header.TimeMillis, TimeFloorMillis: header.GetTimeFloorMillis(1), AccountCount: header.AccountCount, AllowsSecretVoids: !header.IsVersion2()}
 }
 
 // isExpired reports whether a payment has expired for the open epoch or by the local clock.
@@ -67,5 +72,5 @@ func (g *Gateway) canApply(candidate *lane.Payment) bool {
 	if candidate.IsRanged() && (chain.IsNextCoinHeld && candidate.Sequence == chain.NextSequence || g.chains.IsSettledEarlier(chain, candidate)) {
 		return false
 	}
-	return chain.CanEnter(candidate) && g.config.Tracker.IsDepositAllowed(candidate) && g.checkEntry(candidate) == nil
+	return chain.CanEnter(candidate) && g.config.Tracker.IsDepositAllowed(candidate) && g.checkEntry(candidate) == nil && g.checkAuthority(candidate) == ""
 }

@@ -104,7 +104,9 @@ func (g *Gateway) Submit(now time.Time, submission Submission) {
 		g.observePayment(now, &submission)
 		return
 	}
-	if submission.Void == nil {
+	if !g.hasKnownSigner(&submission) {
+		g.onReply(Reply{RequestID: submission.RequestID, Outcome: payment.Outcome{ID: submission.Payment.ID}, Decline: DeclineWrongSigner})
+	} else if submission.Void == nil {
 		if !g.shedSubmission(&submission) {
 			g.trackSubmission(now, submission)
 		}

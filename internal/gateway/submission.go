@@ -75,6 +75,10 @@ const (
 	DeclineDepositTooSmall   Decline = "deposit_too_small"
 	DeclineAmountTooLarge    Decline = "amount_too_large"
 	DeclineUnknownPayer      Decline = "unknown_payer"
+	DeclineWrongSigner       Decline = "wrong_signer"
+	DeclineKeyRecordDenied   Decline = "key_record_denied"
+	DeclineReserveLocked     Decline = "reserve_locked"
+	DeclineVoucherUsed       Decline = "voucher_used"
 	DeclineOverloaded        Decline = "overloaded"
 	DeclineNotReady          Decline = "not_ready"
 )

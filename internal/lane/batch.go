@@ -27,7 +27,7 @@ import (
 // A body of version 1 has no prefix and no response, and 64 bytes for each signature. Empty batches and voids use it.
 // There an amount of 0 marks a void. The other fields are then those of its target, and appendVoidTail writes the rest.
 //
-// Versions 3 and 4 are versions 2 and 1 for batches with a ranged payment. Each has its own prefix, a base epoch
+// Versions 3 and 4 are versions 2 and 1 for batches with a ranged payment or credentials. Each has its own prefix, a base epoch
 // as a uvarint after the base expiry, and the output of appendRangedTail after each signature.
 const (
 	// aggregatedPrefix is the version as a uvarint with a padding byte, with which no body of version 1 can start.
@@ -81,7 +81,7 @@ func (p *Payment) HasSameCoin(other *Payment) bool {
 
 // GetSignatureItem returns the payer's signature in the form that edverify checks.
 func (p *Payment) GetSignatureItem() edverify.Item {
-	return edverify.Item{PublicKey: p.Payer, Message: p.ID, Signature: p.Signature}
+	return edverify.Item{PublicKey: p.GetSigner(), Message: p.ID, Signature: p.Signature}
 }
 
 // Batch is an immutable decoded batch.
@@ -92,6 +92,8 @@ type Batch struct {
 	Voids    []Void // by ascending Index
 	// response completes the signatures of Payments. It is nil in version 1.
 	response *[32]byte
+	// vouchers holds the signature of each capture's voucher.
+	vouchers []edverify.Item
 }
 
 // KeySource resolves account indexes.
@@ -127,7 +129,9 @@ func Seal(network payment.NetworkID, keyring protocol.Keyring, header Header, pa
 	for index := range batch.Payments {
 		packed := &batch.Payments[index]
 		items[index], body = packed.GetSignatureItem(), format.appendPayment(body, packed)
-		clear(packed.Signature[commitmentSize:])
+		if clear(packed.Signature[commitmentSize:]); packed.Kind == payment.KindCapture {
+			batch.vouchers = append(batch.vouchers, packed.GetVoucher().GetSignatureItem(network))
+		}
 	}
 	batch.response = new(edverify.AggregateSignatures(items))
 	batch.Sealed = sealBody(network, keyring, header, append(body, batch.response[:]...), len(payments))
@@ -199,7 +203,7 @@ func (f bodyFormat) appendPayment(body []byte, packed *Payment) []byte {
 	body = binary.AppendVarint(body, int64(packed.ExpiresAt-f.baseExpiry))
 	body = append(append(body, packed.Reference[:]...), packed.Signature[:f.getSignatureSize()]...)
 	if f.baseEpoch != 0 {
-		body = appendRangedTail(body, &packed.Payment, f.baseEpoch)
+		body = appendRangedTail(body, &packed.Signed, f.baseEpoch)
 	}
 	return body
 }
@@ -237,7 +241,7 @@ func (s *Sealed) Decode(network payment.NetworkID, keys KeySource, accountCount 
 		reader.ReadInto(decoded.Reference[:])
 		reader.ReadInto(decoded.Signature[:format.getSignatureSize()])
 		if format.baseEpoch != 0 {
-			readRangedTail(&reader, &decoded.Payment, format.baseEpoch)
+			readRangedTail(&reader, &decoded.Signed, format.baseEpoch)
 		}
 		if decoded.IsVoid() {
 			voids = append(voids, readVoidTail(&reader, index, &decoded.Signature))
@@ -268,12 +272,18 @@ func (s *Sealed) Decode(network payment.NetworkID, keys KeySource, accountCount 
 			return nil, wire.ErrMalformed
 		}
 	}
+	var vouchers []edverify.Item
 	for index := range payments {
 		decoded := &payments[index]
-		decoded.PayerHash = HashAddress(&decoded.Payer)
+		if decoded.PayerHash = HashAddress(&decoded.Payer); decoded.ValidateKind() != nil || decoded.ValidateCredentials() != nil { // R25
+			return nil, wire.ErrMalformed
+		}
+		if decoded.Kind == payment.KindCapture {
+			vouchers = append(vouchers, decoded.GetVoucher().GetSignatureItem(network))
+		}
 	}
 	computeIDs(network, payments)
-	return &Batch{Sealed: s, Payments: payments, Voids: voids, response: response}, nil
+	return &Batch{Sealed: s, Payments: payments, Voids: voids, response: response, vouchers: vouchers}, nil
 }
 
 func readAccount(reader *wire.Reader, accountCount uint32, key *payment.Address) uint32 {

@@ -23,6 +23,12 @@ type payerKeySource struct{}
 
 func (payerKeySource) GetKey(uint32) payment.Address { return keyring.DerivePublicKey([32]byte{3}) }
 
+func (payerKeySource) IsSigner(account *payment.Address, _ uint32, key *payment.Address, _ uint32) bool {
+	return *key == *account
+}
+
+func (payerKeySource) CanCreateKeyRecord(*Payment, uint32) bool { return false }
+
 func createPayment(sequence, expiresAt uint64) Payment {
 	signed, _ := testPayer.Sign(testNetwork, payment.Payment{
 		Payer: payerKeySource{}.GetKey(0), Sequence: sequence, Payee: payment.Address{9}, Amount: 5, ExpiresAt: expiresAt,

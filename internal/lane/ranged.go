@@ -10,7 +10,7 @@ import (
 )
 
 // In a body with ranged payments, a uvarint tag follows the signature of each payment. Its low formBits are one of these forms.
-// The other bits are the zigzag-encoded difference of last_epoch from the base epoch. The fourth form is reserved for further kinds.
+// The other bits are the zigzag-encoded difference of last_epoch from the base epoch.
 const (
 	// formExact is a payment of version 1. Nothing follows the tag.
 	formExact = iota
@@ -18,10 +18,14 @@ const (
 	formTransfer
 	// formFullTransfer is followed by the nonce, min_sequence, and the count and the keys of the replaced requests.
 	formFullTransfer
+	// formCredentials is a prefix: the kind (1), the credentials with their length, and then the tag and the tail of another form.
+	formCredentials
 
 	formBits = 2
 	// maxRangedTailSize bounds the output of appendRangedTail.
-	maxRangedTailSize = 2*binary.MaxVarintLen64 + 2 + 1 + payment.MaxReplacedRequests*(len(payment.RequestID{})+8)
+	// A payment of a reserve has larger credentials, but replaces no request.
+	maxRangedTailSize = 3 + 1 + 2*len(payment.Address{}) + 2*binary.MaxVarintLen64 + 2 + 1 + payment.MaxReplacedRequests*(len(payment.RequestID{})+8)
+	_                 = uint(maxRangedTailSize + maxVoidTailSize - (4 + payment.MaxCredentialsSize + 2*binary.MaxVarintLen64 + 2 + 1))
 )
 
 // requestSeeds keep payers from choosing requests that collide in hash tables. No behavior depends on their values.
@@ -51,16 +55,19 @@ func (p *Payment) CountRecords() int {
 	return 1 + p.Replaced.CountKeys()
 }
 
-// findBaseEpoch returns the median LastEpoch of the ranged payments, or 0 if there are none.
-func findBaseEpoch(payments []Payment) uint64 {
+// findBaseEpoch returns the median LastEpoch of the ranged payments. Without any, it is 1 if a payment has credentials, and otherwise 0.
+func findBaseEpoch(payments []Payment) (baseEpoch uint64) {
 	lastEpochs := make([]uint64, 0, len(payments))
 	for index := range payments {
+		if payments[index].HasCredentials() {
+			baseEpoch = 1
+		}
 		if payments[index].IsRanged() {
 			lastEpochs = append(lastEpochs, payments[index].LastEpoch)
 		}
 	}
 	if len(lastEpochs) == 0 {
-		return 0
+		return baseEpoch
 	}
 	slices.Sort(lastEpochs)
 	return lastEpochs[len(lastEpochs)/2]
@@ -68,7 +75,10 @@ func findBaseEpoch(payments []Payment) uint64 {
 
 func decodeZigzag(zigzag uint64) uint64 { return zigzag>>1 ^ -(zigzag & 1) }
 
-func appendRangedTail(body []byte, packed *payment.Payment, baseEpoch uint64) []byte {
+func appendRangedTail(body []byte, packed *payment.Signed, baseEpoch uint64) []byte {
+	if packed.HasCredentials() {
+		body = wire.AppendBytes(append(body, formCredentials, byte(packed.Kind)), packed.AppendCredentials(nil))
+	}
 	if !packed.IsRanged() {
 		return append(body, formExact)
 	}
@@ -88,14 +98,21 @@ func appendRangedTail(body []byte, packed *payment.Payment, baseEpoch uint64) []
 }
 
 // readRangedTail is the inverse of appendRangedTail.
-func readRangedTail(reader *wire.Reader, decoded *payment.Payment, baseEpoch uint64) {
-	tag := reader.ReadUvarint()
+func readRangedTail(reader *wire.Reader, decoded *payment.Signed, baseEpoch uint64) {
+	tag, kind := reader.ReadUvarint(), payment.KindTransfer
+	if tag == formCredentials {
+		kind = payment.Kind(reader.ReadUint8())
+		err := decoded.DecodeCredentials(reader.ReadBytes())
+		if tag = reader.ReadUvarint(); err != nil || !decoded.HasCredentials() || (tag == formExact) != (kind == payment.KindExact) {
+			reader.Fail()
+		}
+	}
 	if tag == formExact {
 		return
 	}
 	var nonce [2]byte
 	reader.ReadInto(nonce[:])
-	decoded.Kind, decoded.LastEpoch, decoded.Nonce = payment.KindTransfer, baseEpoch+decodeZigzag(tag>>formBits), binary.BigEndian.Uint16(nonce[:])
+	decoded.Kind, decoded.LastEpoch, decoded.Nonce = kind, baseEpoch+decodeZigzag(tag>>formBits), binary.BigEndian.Uint16(nonce[:])
 	switch tag % (1 << formBits) {
 	case formTransfer:
 	case formFullTransfer:
@@ -110,7 +127,7 @@ func readRangedTail(reader *wire.Reader, decoded *payment.Payment, baseEpoch uin
 		reader.Fail()
 	}
 	// R17: the signature covers MinSequence, but not the Sequence that the batcher has chosen.
-	if decoded.Sequence < decoded.MinSequence || decoded.ValidateKind() != nil {
+	if decoded.Sequence < decoded.MinSequence {
 		reader.Fail()
 	}
 }

@@ -27,6 +27,7 @@ type Rules struct {
 var (
 	ErrExpired         = errors.New("expires_at is not after the checkpoint time, or last_epoch is before the epoch")
 	ErrLastEpochTooFar = fmt.Errorf("last_epoch is more than %d epochs ahead", payment.MaxLifetimeEpochs)
+	ErrReserveLocked   = errors.New("the time floor has not reached the time that the release names")
 )
 
 // IsExpired reports whether a payment with the given expires_at is expired at a checkpoint time (R11).
@@ -53,12 +54,15 @@ func (r Rules) CheckEntry(entry *Payment, epoch uint64) error {
 	if lastEpoch > epoch+payment.MaxLifetimeEpochs {
 		return ErrLastEpochTooFar
 	}
+	if entry.Kind == payment.KindRelease && !IsExpired(entry.GetReleaseTime(), r.TimeFloorMillis) { // R25
+		return ErrReserveLocked
+	}
 	return nil
 }
 
-// DecodeBatch decodes sealed and checks the caps and the expiries. The batch is valid
+// DecodeBatch decodes sealed and checks the caps, the expiries and the signers. The batch is valid
 // if the batcher's signature and those of CollectSignatures are valid too.
-func (r Rules) DecodeBatch(sealed *Sealed, keys KeySource) (*Batch, error) {
+func (r Rules) DecodeBatch(sealed *Sealed, keys Authorities) (*Batch, error) {
 	if sealed.PaymentCount > r.MaxBatchPayments || sealed.Height >= r.MaxEpochBatches {
 		return nil, fmt.Errorf("batch at height %d with %d payments exceeds the caps of %d batches and %d payments",
 			sealed.Height, sealed.PaymentCount, r.MaxEpochBatches, r.MaxBatchPayments)
@@ -83,11 +87,17 @@ func (r Rules) DecodeBatch(sealed *Sealed, keys KeySource) (*Batch, error) {
 			return nil, fmt.Errorf("payment %d has expires_at %d, expected at most %d", index, packed.ExpiresAt, payment.MaxExpiresAt)
 		}
 	}
+	if err := r.checkBatchAuthority(batch, keys); err != nil {
+		return nil, err
+	}
 	return batch, nil
 }
 
-// CollectSignatures adds to group the payers' signatures, and those that authorize the voids.
+// CollectSignatures adds to group the signatures of the payments and their vouchers, and those that authorize the voids.
 func (b *Batch) CollectSignatures(group *edverify.Group) {
+	if len(b.vouchers) > 0 {
+		group.AddSignatures(b.vouchers...)
+	}
 	if b.response != nil {
 		items := group.AddAggregate(len(b.Payments), b.response)
 		for index := range items {

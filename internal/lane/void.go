@@ -52,10 +52,11 @@ func NewVoidTarget(void *payment.Void) *Payment {
 // SealVoids is Seal for one or more valid voids. It names their accounts by key.
 func SealVoids(network payment.NetworkID, keyring protocol.Keyring, header Header, voids []payment.Void) *Batch {
 	batch := &Batch{}
+	targets := make([]Payment, len(voids))
 	for index := range voids {
-		batch.Payments = append(batch.Payments, NewVoidEntry(network, &voids[index].Target.Payment))
+		batch.Payments, targets[index].Signed = append(batch.Payments, NewVoidEntry(network, &voids[index].Target.Payment)), voids[index].Target
 	}
-	format := bodyFormat{baseExpiry: voids[0].Target.ExpiresAt, baseEpoch: findBaseEpoch(batch.Payments)}
+	format := bodyFormat{baseExpiry: voids[0].Target.ExpiresAt, baseEpoch: findBaseEpoch(targets)}
 	body := format.appendPrefix(nil)
 	for index := range voids {
 		void := &voids[index]

@@ -15,8 +15,8 @@ import (
 
 // R10: keep the lowest payment ID of each coin, then apply, until none is left, any kept payment
 // whose sequence number is next, which is funded, whose payee exists or gets at least MinFirstDeposit,
-// and whose request is unsettled (R17). Applying a payment never disables another payer's, because only
-// the payer's own next payment lowers its balance or settles its requests. So every order reaches the same result.
+// whose request is unsettled (R17), and which its register allows (R25). Applying a payment never disables another payer's, because only
+// the payer's own next payment lowers its balance, settles its requests or changes its registers. So every order reaches the same result.
 //
 // No sum overflows: a balance is at most the total supply, which is below 2^63.
 
@@ -39,6 +39,7 @@ type spend struct {
 	sequence, amount    uint64
 	position            int32 // in execution.eligible
 	isRanged, isApplied bool
+	isOfReserve         bool
 }
 
 // executionMemory holds the arrays that no result refers to. Each execution reuses those of the previous one.
@@ -73,7 +74,7 @@ type execution struct {
 
 type executionResult struct {
 	applied       []*lane.Payment
-	createdKeys   []payment.Address // ascending, which is the order of their indexes (R12)
+	createdKeys   []payment.Address // in the order of their indexes (R12)
 	before, after accountList
 }
 
@@ -90,6 +91,7 @@ func executePayments(state *State, memory *executionMemory, eligible []*lane.Pay
 	e.groupByAccount(sortByHighHalf(e.references, e.sortBuffer))
 	e.loadAccounts()
 	e.excludeSettledRequests()
+	e.excludeForbiddenSpends()
 	for payer := range e.participants {
 		for e.enqueuePayer(int32(payer)); len(e.queue) > 0; {
 			last := e.queue[len(e.queue)-1]
@@ -97,7 +99,10 @@ func executePayments(state *State, memory *executionMemory, eligible []*lane.Pay
 			e.applySpends(last)
 		}
 	}
-	return e.collectResult()
+	result := e.collectResult()
+	e.writeRegisters(&result)
+	orderKeyRecords(state.GetHeader(), &result)
+	return result
 }
 
 // resolveAccounts stores two references for each eligible payment, and its spend. A reference is the
@@ -108,7 +113,7 @@ func (e *execution) resolveAccounts() {
 	for position, eligible := range e.eligible {
 		references[2*position] = uint64(eligible.PayerIndex)<<32 | uint64(2*position)
 		references[2*position+1] = uint64(eligible.PayeeIndex)<<32 | uint64(2*position+1)
-		spends[position] = spend{sequence: eligible.Sequence, amount: eligible.Amount, position: int32(position), isRanged: eligible.IsRanged()}
+		spends[position] = spend{sequence: eligible.Sequence, amount: eligible.Amount, position: int32(position), isRanged: eligible.IsRanged(), isOfReserve: eligible.IsOfReserve()}
 	}
 	// A prefix of the key is stored inline, so that most comparisons of the sort follow no pointer.
 	type missingReference struct {

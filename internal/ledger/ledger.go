@@ -45,10 +45,14 @@ type Ledger interface {
 	// GetHeader, GetGovernance, GetKey and FindIndex are lock-free and safe from any goroutine.
 	GetHeader() *Header
 	GetGovernance() *governance.State
-	GetKey(index uint32) payment.Address
 	FindIndex(key *payment.Address) (uint32, bool)
+	lane.Authorities
+	// WasSigner reports whether key signs or has signed for account. It is safe from any goroutine.
+	WasSigner(account, key *payment.Address) bool
 	// GetAccount runs on the goroutine that calls Commit, also during Prepare.
 	GetAccount(index uint32) Account
+	// GetRegister returns the value of a reserve's register (R25). It runs like GetAccount.
+	GetRegister(address *payment.Address) uint64
 	// GetRequestState returns what the settled set records about a request of an account. It runs like GetAccount.
 	GetRequestState(payerIndex uint32, key payment.RequestKey) RequestState
 	// PrefetchRequest loads into the cache what GetRequestState reads first. The caller must keep the result alive.

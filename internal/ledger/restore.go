@@ -106,6 +106,7 @@ func (r *Restorer) Finish() (*State, error) {
 	s.accounts.setChunkHashes(r.getAccountHashes())
 	s.created.finishRestore(int(r.header.AccountCount-r.openingCount), r.RunTasks)
 	s.settled.finishRestore()
+	s.indexKeyRecords(r.header, r.openingCount)
 	if err := s.restoreGovernance(r.header.NetworkID, r.governanceChunks); err != nil {
 		return nil, err
 	}

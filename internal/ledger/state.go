@@ -30,7 +30,9 @@ type State struct {
 	rules   accounting.Rules
 	header  atomic.Pointer[Header]
 	created createdKeys
-	memory  executionMemory // only Prepare uses it
+	// keyRecords also covers a pending commit.
+	keyRecords keyRecordIndex
+	memory     executionMemory // only Prepare uses it
 	// hasStaleHashes holds from AssumeAccountsRoot until RehashAccounts.
 	hasStaleHashes bool
 	assumed        *assumedRoot
@@ -97,6 +99,7 @@ func (s *State) Clone() *State {
 	clone.governance.Store(s.governance.Load())
 	clone.accounts.copyFrom(&s.accounts)
 	clone.created.copyFrom(&s.created)
+	clone.keyRecords.copyFrom(&s.keyRecords)
 	return clone
 }
 
@@ -174,7 +177,9 @@ func (s *State) Prepare(input Input) *Transition {
 		header.UpgradeNumber, header.PreviousSettledCount = cmp.Or(previous.UpgradeNumber, header.Number), previous.SettledCount
 		header.PreviousTimeFloorMillis = previous.GetTimeFloorMillis(1)
 		header.TimeFloorMillis = max(input.TimeFloorMillis, header.PreviousTimeFloorMillis)
+		header.KeyRecordStart = computeKeyRecordStart(previous, header)
 	}
+	s.indexKeyRecords(header, previous.AccountCount)
 	governed := s.prepareGovernance(header, input.Governance)
 
 	transition := &Transition{Header: header, Applied: result.applied}

@@ -21,6 +21,7 @@ type Accounts interface {
 	IsBehindEarlierSpend(candidate *lane.Payment, epoch uint64) bool
 	IsDepositAllowed(candidate *lane.Payment) bool
 	IsSettled(candidate *lane.Payment) bool
+	IsForbidden(candidate *lane.Payment) bool
 }
 
 // EntryIndex lists the live entries of a coin. snow.Voter implements it.
@@ -94,12 +95,13 @@ func (c *Cache) ChooseCoin(candidate *lane.Payment) *Chain {
 }
 
 // IsSettledEarlier reports whether the final payments, or an entry of the run before the coin of candidate, settle its request.
+// It also holds if the final payments of its reserve forbid candidate.
 func (c *Cache) IsSettledEarlier(chain *Chain, candidate *lane.Payment) bool {
 	if !candidate.IsRanged() {
 		return false
 	}
 	sequence, isInRun := c.requestCoins[chainRequest{chain.index, candidate.GetRequestKey()}]
-	return isInRun && sequence < candidate.Sequence || c.accounts.IsSettled(candidate)
+	return isInRun && sequence < candidate.Sequence || c.accounts.IsSettled(candidate) || c.accounts.IsForbidden(candidate)
 }
 
 // AddEntry extends the run of chain if candidate can apply after it.

@@ -32,7 +32,7 @@ const HEADER_VERSIONS = [1, 2];
 /** Both versions have these fields at the same offsets. */
 const OFFSETS = { networkId: 1, accountsRoot: 33, paymentsRoot: 65, number: 129, time: 137, previousTime: 145, accountCount: 161, paymentCount: 169 };
 /** In version 1, the time is the time floor, and both roots are zero. */
-const VERSION_2_OFFSETS = { configurationRoot: 205, pendingConfigurationRoot: 237, timeFloor: 341 };
+const VERSION_2_OFFSETS = { configurationRoot: 205, pendingConfigurationRoot: 237, timeFloor: 309 };
 const CERTIFICATE_VERSION = 1;
 const COMMIT_PHASE = 2;
 const SIGNATURE_SIZE = 64;
