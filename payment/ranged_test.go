@@ -101,7 +101,7 @@ func TestFieldsThatEachIDCovers(t *testing.T) {
 func TestRangedJSONIsStrict(t *testing.T) {
 	valid := string((&Signed{Payment: newRangedFields()}).AppendJSON(nil))
 	for _, edit := range []struct{ original, replacement, expected string }{
-		{`"transfer"`, `"capture"`, `"kind": is "capture"`},
+		{`"transfer"`, `"refund"`, `"kind": is "refund"`},
 		{`"kind":"transfer",`, ``, `"kind": is missing`},
 		{`"min_sequence"`, `"sequence"`, `"sequence": is not allowed`},
 		{`"nonce":"40711",`, ``, `"nonce": is missing`},

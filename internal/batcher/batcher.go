@@ -283,7 +283,8 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 		case len(b.selected) < limit:
 			b.chains.AddEntry(chain, &next.Payment, target.Lane, target.Epoch)
 			b.selectPayment(next)
-			recordCount, limit = recordCount+next.CountRecords(), limit+1-next.CountSlots()
+			recordCount += next.CountRecords()
+			limit += 1 - next.CountSlots()
 		default:
 			b.chains.AddEntry(chain, &next.Payment, target.Lane, target.Epoch) // The payer's later payments keep their priority in the queue.
 			b.requeuePayment(next)

@@ -10,6 +10,7 @@ import (
 
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
 )
@@ -72,9 +73,9 @@ func TestVerdictDoesNotDependOnTheGroup(t *testing.T) {
 				}
 				queue.addCheck(check)
 			}
-			queue.verifyNextGroup(&Config{Keyring: signer})(time.Time{})
+			queue.verifyNextGroup(&Config{Keyring: signer, Ledger: new(ledger.State)})(time.Time{})
 			require.Len(t, group, verdictCount)
-			require.Nil(t, queue.verifyNextGroup(&Config{Keyring: signer}))
+			require.Nil(t, queue.verifyNextGroup(&Config{Keyring: signer, Ledger: new(ledger.State)}))
 		}
 	}
 }
@@ -119,7 +120,7 @@ func BenchmarkComputeVerdicts(b *testing.B) {
 							evictionBuffer[offset]++
 						}
 						b.StartTimer()
-						require.NotNil(b, computeVerdicts(&Config{Keyring: verdictSigner}, group)[0].batch)
+						require.NotNil(b, computeVerdicts(&Config{Keyring: verdictSigner, Ledger: new(ledger.State)}, group)[0].batch)
 					}
 				}
 				b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*len(checks)*paymentCount), "us/payment")

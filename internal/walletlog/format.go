@@ -172,13 +172,13 @@ func appendRecord(buffer []byte, record *walletstate.Record) []byte {
 			flags |= 1 << bit
 		}
 	}
-	return append(buffer, byte(record.Reason), flags)
+	return record.Signed.AppendCredentials(append(buffer, byte(record.Reason), flags))
 }
 
 func decodeRecord(encoded []byte) (record walletstate.Record, isValid bool) {
 	fields, suffix, err := payment.DecodePayment(encoded[1:])
 	record.State = walletstate.State(encoded[0] - recordMarker)
-	if err != nil || len(suffix) != recordSuffixSize || record.State < walletstate.StatePending || record.State > walletstate.StateDuplicate {
+	if err != nil || len(suffix) < recordSuffixSize || record.State < walletstate.StatePending || record.State > walletstate.StateDuplicate {
 		return record, false
 	}
 	record.Signed, suffix = payment.Signed{Payment: fields, Signature: payment.Signature(suffix)}, suffix[len(payment.Signature{}):]
@@ -187,7 +187,7 @@ func decodeRecord(encoded []byte) (record walletstate.Record, isValid bool) {
 	for bit, flag := range listFlags(&record) {
 		*flag = suffix[25]&(1<<bit) != 0
 	}
-	return record, true
+	return record, record.Signed.DecodeCredentials(suffix[26:]) == nil
 }
 
 // decodeIndexedRecord decodes a record of version 2 or later, followed by its CRC.
