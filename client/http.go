@@ -32,7 +32,7 @@ const (
 var codePattern = regexp.MustCompile(`^\w{1,64}$`)
 
 // Every successful response of a gateway has one of gatewayFields, and the page of a captive portal has none.
-var gatewayFields = bytes.Fields([]byte(`"payment_id" "payments" "network_id" "header" "next_sequence"`))
+var gatewayFields = bytes.Fields([]byte(`"payment_id" "payments" "network_id" "header" "next_sequence" "ranges"`))
 
 var errNotAGateway = errors.New("the response is not that of a gateway; the network can have a captive portal")
 

@@ -19,10 +19,11 @@ func (n *Network) VerifyReceipt(fields *payment.Payment, proof *payment.Receipt,
 	if err := expected.checkPayment(fields); err != nil {
 		return payment.Checkpoint{}, err
 	}
-	return n.verifyReceipt(fields.ComputeID(n.GetID()), proof)
+	return n.VerifyReceiptByID(fields.ComputeID(n.GetID()), proof)
 }
 
-func (n *Network) verifyReceipt(id payment.ID, proof *payment.Receipt) (payment.Checkpoint, error) {
+// VerifyReceiptByID is VerifyReceipt for a caller that has only the payment ID. It shows nothing about the payee or the amount.
+func (n *Network) VerifyReceiptByID(id payment.ID, proof *payment.Receipt) (payment.Checkpoint, error) {
 	header, err := n.state.Load().VerifyReceipt(id, proof)
 	if err != nil {
 		return payment.Checkpoint{}, fmt.Errorf("%w: %w", ErrUnproven, err)
@@ -100,7 +101,7 @@ func (c *Client) fetchReceipt(ctx context.Context, gateway string, id payment.ID
 	}
 	proof, err := fetchJSON[payment.Receipt](ctx, c, gateway+"/v1/payments/"+id.String()+"/receipt")
 	if err == nil {
-		_, err = c.config.Network.verifyReceipt(id, &proof)
+		_, err = c.config.Network.VerifyReceiptByID(id, &proof)
 	}
 	return proof, err
 }

@@ -68,7 +68,7 @@ func TestArchiveLimitAdmitsAFullPageAndNoLargerOne(t *testing.T) {
 			page := statement.Page{Payments: slices.Repeat([]statement.Entry{entry}, count)}
 			writeJSON(writer, http.StatusOK, requireValue(statement.EncryptResponse(request.Header.Get("Authorization"), page)))
 		})
-		archive := statement.NewClient(c.config.Gateways[0], statement.NewAccountCredential(f.GetID(), payerKey.GetSeed()))
+		archive := statement.NewClient(c.config.Gateways[0], statement.NewAccountCredential(f.GetID(), payerKey.GetAddress(), payerKey.GetSeed()))
 		archive.SetHTTPClient(&http.Client{Transport: archiveTransport{c}})
 		_, err := archive.FindPayments(t.Context(), payerKey.GetAddress(), statement.Range{}, payment.Reference{})
 		require.Equal(t, count == statement.MaxPageSize, err == nil, "%d payments: %v", count, err)

@@ -177,11 +177,15 @@ func writeJSONFile(path string, value any) error {
 
 // writeDocument writes value, which is about the payment with these fields, as JSON to stdout, or to path if that is set.
 func writeDocument(command *cobra.Command, path string, value any, fields *payment.Payment) error {
+	return writeDescribedDocument(command, path, value, describePayment(fields))
+}
+
+func writeDescribedDocument(command *cobra.Command, path string, value any, description string) error {
 	if path != "" {
 		if err := writeJSONFile(path, value); err != nil {
 			return err
 		}
-		return cli.Print(command, value, "wrote "+path+": "+describePayment(fields))
+		return cli.Print(command, value, "wrote "+path+": "+description)
 	}
 	encoded, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {

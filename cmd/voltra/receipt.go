@@ -1,13 +1,16 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/payment"
@@ -19,15 +22,16 @@ const receiptTimeout = 20 * time.Second
 // receiptFile holds what an offline verifier needs besides the genesis. Validators keep no whole signature,
 // so that of the first payment of a duplicate is zero. The receipt proves all other fields.
 type receiptFile struct {
-	Payment *payment.Signed  `json:"payment"`
+	// Payment is nil if the receipt was fetched by its ID alone.
+	Payment *payment.Signed  `json:"payment,omitempty"`
 	Receipt *payment.Receipt `json:"receipt"`
 	// Updates proves the changes of the validators since the genesis.
 	Updates [][]byte `json:"updates,omitempty"`
 }
 
 func decodeReceiptFile(content []byte) (file receiptFile, err error) {
-	if err = json.Unmarshal(content, &file); err == nil && (file.Payment == nil || file.Receipt == nil) {
-		err = errors.New("the file needs the fields payment and receipt, as 'receipt fetch' writes them")
+	if err = json.Unmarshal(content, &file); err == nil && file.Receipt == nil {
+		err = errors.New("the file needs the field receipt, as 'receipt fetch' writes it")
 	}
 	return file, err
 }
@@ -43,10 +47,11 @@ func newReceiptFetchCommand() *cobra.Command {
 	var sale saleFlags
 	var outputPath string
 	command := &cobra.Command{
-		Use:   "fetch PAYMENT_FILE",
+		Use:   "fetch PAYMENT_FILE|PAYMENT_ID",
 		Short: "Wait for the receipt of a signed payment, verify it and print it with the payment",
-		Long:  "Wait for the receipt of a signed payment, verify it and print it with the payment. With --request\nor --payee, the payment must also match that sale, or the exit code is 5.",
-		Args:  cobra.ExactArgs(1),
+		Long: "Wait for the receipt of a signed payment, verify it and print it with the payment. With --request\nor --payee, the payment must also match that sale, or the exit code is 5.\n\n" +
+			"A PAYMENT_ID has 64 hex digits. With a sale, the command finds the payment's fields as 'payment wait' does.\nWithout one, the receipt proves only that ID.",
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			expected, err := sale.parseSale()
 			if err != nil {
@@ -54,6 +59,12 @@ func newReceiptFetchCommand() *cobra.Command {
 			}
 			if err := checkOutputPath(outputPath); err != nil {
 				return err
+			}
+			var id payment.ID
+			if id.UnmarshalText([]byte(strings.TrimPrefix(arguments[0], "0x"))) == nil { // A statement has the prefix.
+				return flags.runSession(command, func(session clientSession) error {
+					return addExitCode(fetchReceiptByID(command, session, id, expected, outputPath))
+				})
 			}
 			return flags.runPaymentSession(command, arguments[0], func(session clientSession, signed payment.Signed) error {
 				paid, proof, err := session.FetchRequestReceipt(session.ctx, &signed.Payment)
@@ -81,6 +92,46 @@ func newReceiptFetchCommand() *cobra.Command {
 	return command
 }
 
+func fetchReceiptByID(command *cobra.Command, session clientSession, id payment.ID, expected client.Sale, outputPath string) error {
+	proof, err := session.FetchReceipt(session.ctx, id)
+	if err != nil {
+		return err
+	}
+	file, description := receiptFile{Receipt: &proof}, "payment "+id.String()
+	if expected != client.ExpectAnySale() {
+		ctx, cancel := context.WithCancel(session.ctx)
+		defer cancel()
+		// An empty result gives the error below.
+		_ = session.WatchPayments(ctx, expected, func(received client.ReceivedPayment) {
+			if received.PaymentID == id {
+				file.Payment, description = &payment.Signed{Payment: received.Payment}, describePayment(&received.Payment)
+				cancel()
+			}
+		})
+		if file.Payment == nil {
+			return fmt.Errorf("payment %s is final, but no gateway lists it for this sale; omit the sale for a receipt of the ID alone", id)
+		}
+	}
+	if file.Updates, err = session.FetchUpdates(session.ctx); err != nil {
+		return err
+	}
+	return writeDescribedDocument(command, outputPath, file, description)
+}
+
+// verifyReceiptID verifies a file without a payment.
+func verifyReceiptID(command *cobra.Command, network *client.Network, proof *payment.Receipt, expected client.Sale) error {
+	if expected != client.ExpectAnySale() {
+		return cli.ExitError{Code: cli.ExitVerificationFailed, Err: errors.New("the file has no payment to compare with the sale; fetch the receipt with that sale")}
+	}
+	checkpoint, err := network.VerifyReceiptByID(proof.PaymentID, proof)
+	if err != nil {
+		return addExitCode(err)
+	}
+	printResult(command, map[string]any{"status": payment.StatusFinal, "verified": true, "payment_id": proof.PaymentID, "checkpoint": checkpoint},
+		fmt.Sprintf("final, without a payee or an amount\n  payment ID  %s\n  checkpoint  %d, snapshot root %s", proof.PaymentID, checkpoint.Number, checkpoint.SnapshotRoot))
+	return nil
+}
+
 func newReceiptVerifyCommand() *cobra.Command {
 	var flags clientFlags
 	var sale saleFlags
@@ -106,13 +157,16 @@ func newReceiptVerifyCommand() *cobra.Command {
 			if err != nil {
 				return cli.ExitError{Code: cli.ExitVerificationFailed, Err: fmt.Errorf("%s: %w", arguments[0], err)}
 			}
-			if _, err := file.Payment.Verify(network.GetID()); err != nil && file.Payment.Signature != (payment.Signature{}) {
-				return addExitCode(err)
-			}
 			for _, update := range file.Updates {
 				if err := network.ApplyUpdate(update); err != nil {
 					return addExitCode(err)
 				}
+			}
+			if file.Payment == nil {
+				return verifyReceiptID(command, network, file.Receipt, expected)
+			}
+			if _, err := file.Payment.Verify(network.GetID()); err != nil && file.Payment.Signature != (payment.Signature{}) {
+				return addExitCode(err)
 			}
 			checkpoint, err := network.VerifyReceipt(&file.Payment.Payment, file.Receipt, expected)
 			if err != nil {

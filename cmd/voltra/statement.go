@@ -23,13 +23,14 @@ import (
 
 type statementOptions struct {
 	clientFlags
-	from, to, outputPath string
-	keyPath, tokenPath   string
+	accessFlags
+	from, to, outputPath  string
+	proofsPath, tokenPath string
 }
 
 func newStatementCommand() *cobra.Command {
 	command := &cobra.Command{Use: "statement", Short: "Work with account statements"}
-	command.AddCommand(newStatementExportCommand())
+	command.AddCommand(newStatementExportCommand(), newStatementVerifyCommand(), newStatementListCommand(), newStatementFollowCommand(), newStatementGrantCommand())
 	return command
 }
 
@@ -44,32 +45,25 @@ that no row is missing. If a check fails, it writes nothing and exits with code 
 archive lacks a part of the period, it writes nothing and exits with code 1. It waits for
 the archive until a minute after the period's end, or after now if that is earlier.
 
-An archive shows an account only to the holder of its key (--key), and to the archive's
-operator (--token-file). With --devnet, the devnet's operator token is the default.
+An archive shows an account only to the holder of its key (--key) or of a read grant (--grant),
+and to the archive's operator (--token-file). With --devnet, the devnet's operator token is the default.
 
 --from and --to take a checkpoint number, a date in UTC such as 2027-01-31, or an RFC 3339
 time. A number or a date is included in the period. A time ends the period before it.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			address, err := payment.ParseAddress(arguments[0])
+			address, err := parseAddressArgument(arguments[0])
 			if err != nil {
-				return cli.NewUsageError("ADDRESS: %w", err)
+				return err
 			}
 			if options.outputPath == "" && cli.IsJSON(command) {
 				return cli.NewUsageError("--json prints the totals to stdout, so the CSV needs --output")
 			}
 			summary, err := exportStatement(command.Context(), &options, address, command.OutOrStdout())
-			if errors.Is(err, statement.ErrVerification) {
-				return cli.ExitError{Code: cli.ExitVerificationFailed, Err: err}
-			} else if err != nil {
-				return err
+			if err != nil {
+				return addStatementExitCode(err)
 			}
-			checkpoints := fmt.Sprintf("checkpoints %d to %d", summary.Opening.Checkpoint+1, summary.Closing.Checkpoint)
-			if summary.Opening.Checkpoint == summary.Closing.Checkpoint {
-				checkpoints = "a period without checkpoints"
-			}
-			text := fmt.Sprintf("Verified %d payments in %s: opening %d + credits %d - debits %d = closing %d",
-				summary.PaymentCount, checkpoints, summary.Opening.Balance, summary.Credits, summary.Debits, summary.Closing.Balance)
+			text := describeSummary(summary)
 			if summary.IsOpen {
 				text += fmt.Sprintf("\nThe period has not ended; the next statement needs --from %d", summary.Closing.Checkpoint+1)
 			} else {
@@ -86,12 +80,29 @@ time. A number or a date is included in the period. A time ends the period befor
 	options.addNetworkFlags(command)
 	options.addStateFlag(command)
 	flags.StringSliceVar(&options.gateways, "gateway", nil, "base URL of a validator; the first one in archive mode is used (default $VOLTRA_GATEWAYS)")
-	flags.StringVar(&options.keyPath, "key", "", "key file of the account")
+	options.addAccessFlags(command)
+	flags.StringVar(&options.proofsPath, "proofs", "", "also write the proofs to this new file, for 'statement verify'")
 	flags.StringVar(&options.tokenPath, "token-file", "", "instead of --key: the file "+statement.TokenFileName+" of the archive's directory; needs a single --gateway")
 	flags.StringVar(&options.from, "from", "", "start of the period (default: checkpoint 1)")
 	flags.StringVar(&options.to, "to", "", "end of the period (default: now)")
 	flags.StringVarP(&options.outputPath, "output", "o", "", "path of the new CSV file (default: stdout)")
 	return command
+}
+
+func addStatementExitCode(err error) error {
+	if errors.Is(err, statement.ErrVerification) {
+		return cli.ExitError{Code: cli.ExitVerificationFailed, Err: err}
+	}
+	return err
+}
+
+func describeSummary(summary *statement.Summary) string {
+	checkpoints := fmt.Sprintf("checkpoints %d to %d", summary.Opening.Checkpoint+1, summary.Closing.Checkpoint)
+	if summary.Opening.Checkpoint == summary.Closing.Checkpoint {
+		checkpoints = "a period without checkpoints"
+	}
+	return fmt.Sprintf("Verified %d payments in %s: opening %d + credits %d - debits %d = closing %d",
+		summary.PaymentCount, checkpoints, summary.Opening.Balance, summary.Credits, summary.Debits, summary.Closing.Balance)
 }
 
 // loadCredential returns the credential that the flags select.
@@ -100,6 +111,18 @@ func (o *statementOptions) loadCredential(network payment.NetworkID, address pay
 	switch {
 	case o.keyPath != "" && tokenPath != "":
 		return nil, cli.NewUsageError("--key excludes --token-file")
+	case o.grantPath != "" && o.keyPath+tokenPath != "":
+		return nil, cli.NewUsageError("--grant excludes --key and --token-file")
+	case o.grantPath != "":
+		text, err := o.readGrant()
+		if err != nil {
+			return nil, err
+		}
+		grant, err := statement.ParseGrant(network, text)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", o.grantPath, err)
+		}
+		return grant.NewCredential(), checkGrantAddress(grant.Address, address)
 	case o.keyPath != "":
 		seed, err := client.LoadKeyFile(o.keyPath)
 		if err != nil {
@@ -108,7 +131,7 @@ func (o *statementOptions) loadCredential(network payment.NetworkID, address pay
 		if owner := payment.NewKey(seed).GetAddress(); owner != address {
 			return nil, cli.NewUsageError("--key is the key of %s, expected that of ADDRESS %s", owner, address)
 		}
-		return statement.NewAccountCredential(network, seed), nil
+		return statement.NewAccountCredential(network, address, seed), nil
 	case tokenPath != "" && len(o.gateways) > 1:
 		return nil, cli.NewUsageError("--token-file needs a single --gateway, so that no other operator receives the token")
 	case tokenPath == "" && o.devnetDirectory == "":
@@ -158,7 +181,6 @@ func findArchive(ctx context.Context, gateways []string, credential statement.Cr
 	return nil, fmt.Errorf("no gateway serves an archive (storage.archive_directory enables one): %w", errors.Join(failures...))
 }
 
-// exportStatement writes to a temporary file, so that nothing unverified reaches the output.
 func exportStatement(ctx context.Context, options *statementOptions, address payment.Address, stdout io.Writer) (*statement.Summary, error) {
 	from, fromErr := statement.ParseBound(options.from, false)
 	to, toErr := statement.ParseBound(options.to, true)
@@ -168,11 +190,16 @@ func exportStatement(ctx context.Context, options *statementOptions, address pay
 	if _, err := os.Lstat(options.outputPath); err == nil {
 		return nil, fmt.Errorf("--output %s: %w", options.outputPath, fs.ErrExist)
 	}
-	network, err := options.loadGenesis()
+	if _, err := os.Lstat(options.proofsPath); err == nil {
+		return nil, fmt.Errorf("--proofs %s: %w", options.proofsPath, fs.ErrExist)
+	} else if options.proofsPath != "" && filepath.Clean(options.proofsPath) == filepath.Clean(options.outputPath) {
+		return nil, cli.NewUsageError("--proofs and --output name the same file")
+	}
+	chain, err := options.loadChain()
 	if err != nil {
 		return nil, err
 	}
-	credential, err := options.loadCredential(network.NetworkID, address)
+	credential, err := options.loadCredential(chain.NetworkID, address)
 	if err != nil {
 		return nil, err
 	}
@@ -180,46 +207,75 @@ func exportStatement(ctx context.Context, options *statementOptions, address pay
 	if err != nil {
 		return nil, err
 	}
-	chain := trust.NewChain(network)
-	if err := options.restoreState(network.NetworkID, func(encoded []byte) error {
-		anchor, err := chain.DecodeAnchor(encoded)
-		if err != nil {
-			return err
-		}
-		chain = anchor.Chain
-		return anchor.CheckExpiry(time.Now())
-	}); err != nil {
-		return nil, err
-	}
-	if chain, err = source.UpdateChain(ctx, chain); err != nil {
+	if chain, _, err = source.UpdateChain(ctx, chain); err != nil {
 		return nil, err
 	}
 	period, err := statement.ResolvePeriod(ctx, chain, source, address, from, to)
 	if err != nil {
 		return nil, err
 	}
-	var directory string
-	if options.outputPath != "" {
-		directory = filepath.Dir(options.outputPath)
-	}
-	spool, err := os.CreateTemp(directory, ".statement-*.csv")
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _, _ = spool.Close(), os.Remove(spool.Name()) }() // the content is synced, copied or abandoned by then
-	summary, err := statement.Export(ctx, chain, source, address, period.Range, spool)
+	var summary *statement.Summary
+	err = writeVerifiedFile(options.outputPath, stdout, func(output io.Writer) error {
+		if options.proofsPath == "" {
+			summary, err = statement.Export(ctx, chain, source, address, period.Range, output)
+			return err
+		}
+		_, updates, err := source.UpdateChain(ctx, chain.BuildGenesisChain())
+		if err != nil {
+			return err
+		}
+		return writeVerifiedFile(options.proofsPath, nil, func(proofs io.Writer) error {
+			summary, err = statement.ExportWithProofs(ctx, chain, updates, source, address, period.Range, output, proofs)
+			return err
+		})
+	})
 	if err != nil {
 		return nil, err
 	}
 	summary.IsOpen = period.IsOpen
-	if options.outputPath == "" {
+	return summary, nil
+}
+
+// loadChain returns the genesis with the changes of --network-state.
+func (f *clientFlags) loadChain() (*trust.Chain, error) {
+	network, err := f.loadGenesis()
+	if err != nil {
+		return nil, err
+	}
+	chain := trust.NewChain(network)
+	err = f.restoreState(network.NetworkID, func(encoded []byte) error {
+		anchor, err := chain.DecodeAnchor(encoded)
+		if err != nil {
+			return err
+		}
+		chain = anchor.Chain
+		return anchor.CheckExpiry(time.Now())
+	})
+	return chain, err
+}
+
+// writeVerifiedFile gives writeContent a temporary file, so that nothing reaches path unless it succeeds. An empty path selects stdout.
+func writeVerifiedFile(path string, stdout io.Writer, writeContent func(io.Writer) error) error {
+	var directory string
+	if path != "" {
+		directory = filepath.Dir(path)
+	}
+	spool, err := os.CreateTemp(directory, ".statement-*.csv")
+	if err != nil {
+		return err
+	}
+	defer func() { _, _ = spool.Close(), os.Remove(spool.Name()) }() // the content is synced, copied or abandoned by then
+	if err := writeContent(spool); err != nil {
+		return err
+	}
+	if path == "" {
 		if _, err = spool.Seek(0, io.SeekStart); err == nil {
 			_, err = io.Copy(stdout, spool)
 		}
 	} else if err = spool.Sync(); err == nil {
-		err = publishStatement(spool.Name(), options.outputPath)
+		err = publishStatement(spool.Name(), path)
 	}
-	return summary, err
+	return err
 }
 
 // publishStatement renames spoolPath to outputPath, unless that exists. It reserves the name, because some file systems have no hard links.

@@ -117,13 +117,13 @@ func TestStatementOfShopBalancesAcrossRestart(t *testing.T) {
 		}
 		return response.StatusCode
 	}
-	page, err := statement.NewClient(f.urls[0], statement.NewAccountCredential(f.Genesis.NetworkID, seed)).
+	page, err := statement.NewClient(f.urls[0], statement.NewAccountCredential(f.Genesis.NetworkID, payment.NewKey(seed).GetAddress(), seed)).
 		FindPayments(t.Context(), payment.NewKey(seed).GetAddress(), statement.Range{}, sale.Reference)
 	require.NoError(t, err)
 	require.Len(t, page.Payments, 1)
 	require.Equal(t, saleID, page.Payments[0].PaymentID)
 	signHeader := func(signer [32]byte, path string) string {
-		authorization, err := statement.NewAccountCredential(f.Genesis.NetworkID, signer)(time.Now(), "/v1/archive/accounts/"+address+path)
+		authorization, err := statement.NewAccountCredential(f.Genesis.NetworkID, payment.NewKey(signer).GetAddress(), signer)(time.Now(), "/v1/archive/accounts/"+address+path)
 		require.NoError(t, err)
 		return authorization.Header
 	}

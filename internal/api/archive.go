@@ -47,7 +47,7 @@ func (h *archiveHandle) acquireProofPermit(ctx context.Context, account payment.
 // ArchiveAccountInput names an account, and proves the right to read its history. huma reads only exported embedded types.
 type ArchiveAccountInput struct {
 	Address       string `path:"address" doc:"bech32m with the prefix vlt"`
-	Authorization string `header:"Authorization" doc:"Required: 'Voltra EXPIRY.SIGNATURE.RESPONSE_KEY' by the account's key, or 'Bearer TOKEN' of the archive's operator. With the first, a body with status 200 is encrypted, as the only field ciphertext"`
+	Authorization string `header:"Authorization" doc:"Required: 'Voltra EXPIRY.SIGNATURE.RESPONSE_KEY' by the account's key, 'Voltra-Grant' of a read grant, or 'Bearer TOKEN' of the archive's operator. With the first two, a body with status 200 is encrypted, as the only field ciphertext"`
 	// target is the path and the query of the request.
 	target string
 }
@@ -80,6 +80,7 @@ type archivePaymentsInput struct {
 	HasVoids  bool   `query:"voids" doc:"Also list the voids, which have amount 0 and consume a sequence number"`
 	HasProofs bool   `query:"proofs" doc:"Add the proof of each payment. Such a page can end before limit"`
 	Reference string `query:"reference" doc:"32 hex digits; selects the payments with this reference"`
+	Order     string `query:"order" enum:"asc,desc" default:"asc" doc:"desc lists the newest first, and excludes proofs"`
 	Limit     int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
 }
 
@@ -129,6 +130,7 @@ func (s *Server) registerArchiveRoutes() {
 		OperationID: "find-archived-checkpoint", Method: http.MethodGet, Path: "/v1/archive/checkpoints",
 		Summary: "Find the first archived checkpoint at or after a time",
 	}, s.findArchivedCheckpoint)
+	s.registerArchiveStream()
 }
 
 // authorizeAccount returns the address of input if the request may read its history.
@@ -145,9 +147,10 @@ func (s *Server) authorizeAccount(input *ArchiveAccountInput) (payment.Address, 
 	if err := s.archive.archive.CheckAvailable(); err != nil { // The token is not loaded before the archive is open.
 		return address, newArchiveUnavailableProblem(err)
 	}
-	if err := statement.VerifyAuthorization(input.Authorization, input.target, s.config.NetworkID, address, s.archive.operatorToken, time.Now()); err != nil {
+	account := statement.Account{Network: s.config.NetworkID, Address: address, Signer: address}
+	if err := statement.VerifyAuthorization(input.Authorization, input.target, account, s.archive.operatorToken, time.Now()); err != nil {
 		failure := newProblem(http.StatusUnauthorized, "unauthorized", "%v", err)
-		failure.header = http.Header{"Www-Authenticate": {"Voltra, Bearer"}}
+		failure.header = http.Header{"Www-Authenticate": {"Voltra, Voltra-Grant, Bearer"}}
 		return address, failure
 	}
 	return address, nil
@@ -197,7 +200,10 @@ func (s *Server) listArchivedPayments(ctx context.Context, input *archivePayment
 	}
 	query := archive.Query{
 		Address: address, Period: statement.Range{FirstCheckpoint: input.From, LastCheckpoint: input.To},
-		HasVoids: input.HasVoids, HasProofs: input.HasProofs, Cursor: input.Cursor, Limit: input.Limit,
+		HasVoids: input.HasVoids, HasProofs: input.HasProofs, IsDescending: input.Order == "desc", Cursor: input.Cursor, Limit: input.Limit,
+	}
+	if query.IsDescending && query.HasProofs {
+		return nil, newProblem(http.StatusBadRequest, codeMalformed, "order=desc excludes proofs=true")
 	}
 	if input.Reference != "" {
 		query.Reference = new(payment.Reference)
@@ -208,6 +214,10 @@ func (s *Server) listArchivedPayments(ctx context.Context, input *archivePayment
 	if input.To != 0 && input.From > input.To {
 		return nil, newProblem(http.StatusBadRequest, codeMalformed, "from is %d, expected at most to, which is %d", input.From, input.To)
 	}
+	return s.readPage(ctx, query)
+}
+
+func (s *Server) readPage(ctx context.Context, query archive.Query) (*bodyOutput[*statement.Page], *problem) {
 	release, isAcquired := s.archive.pages.AcquirePermit(ctx)
 	if !isAcquired {
 		return nil, errTooManyWaiting
@@ -233,13 +243,17 @@ func (s *Server) getArchivedBalance(ctx context.Context, input *archiveBalanceIn
 	if failure != nil {
 		return nil, failure
 	}
+	return s.proveBalance(ctx, address, input.Number)
+}
+
+func (s *Server) proveBalance(ctx context.Context, address payment.Address, number uint64) (*bodyOutput[*statement.BalanceProof], *problem) {
 	release, isAcquired := s.archive.acquireProofPermit(ctx, address)
 	if !isAcquired {
 		return nil, errOverloaded
 	}
 	defer release()
 	return queryArchive(s, func(served *archive.Archive) (*statement.BalanceProof, error) {
-		return served.ProveBalance(address, input.Number)
+		return served.ProveBalance(address, number)
 	})
 }
 

@@ -122,6 +122,8 @@ type Archive struct {
 	// writeMutex serializes the changes of view, and the commits that cause them.
 	writeMutex sync.Mutex
 	view       atomic.Pointer[view]
+	// committed is the channel that the next replacement of view closes.
+	committed atomic.Pointer[chan struct{}]
 }
 
 // New returns an archive that is not open yet. It does no I/O.
@@ -140,6 +142,7 @@ func New(options Options) *Archive {
 	archive.operations = semaphore.NewWeighted(maxOperationCount)
 	archive.lifetime, archive.stop = context.WithCancelCause(context.Background())
 	archive.view.Store(&view{})
+	archive.committed.Store(new(make(chan struct{})))
 	return archive
 }
 
@@ -335,8 +338,12 @@ func (a *Archive) editView(edit func(*view) error) error {
 		return err
 	}
 	a.view.Store(&edited)
+	close(*a.committed.Swap(new(make(chan struct{}))))
 	return nil
 }
+
+// WatchCommit returns a channel that is closed when the coverage can have changed.
+func (a *Archive) WatchCommit() <-chan struct{} { return *a.committed.Load() }
 
 // GetCoverage returns the checkpoints that queries can name.
 func (a *Archive) GetCoverage() statement.Coverage {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"encoding/base64"
+	"slices"
 
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/payment"
@@ -18,6 +19,8 @@ type Query struct {
 	HasVoids bool
 	// HasProofs adds the proof of each entry. Such a page can end before Limit.
 	HasProofs bool
+	// IsDescending selects the newest payments, and lists the newest first. It excludes HasProofs.
+	IsDescending bool
 	// Cursor is the NextCursor of the previous page, or empty.
 	Cursor string
 	// Limit is clamped to between 1 and statement.MaxBinaryPageSize.
@@ -44,7 +47,11 @@ func (a *Archive) readPage(query Query) (*statement.Page, error) {
 		if err != nil || len(encoded) != positionSize || decodePosition(encoded) < first || decodePosition(encoded) > last {
 			return nil, ErrCursor
 		}
-		first = decodePosition(encoded)
+		if query.IsDescending {
+			last = decodePosition(encoded)
+		} else {
+			first = decodePosition(encoded)
+		}
 	}
 	page := &statement.Page{Range: period, Payments: []statement.Entry{}}
 	account, exists := current.keys.FindIndex(&query.Address)
@@ -59,9 +66,17 @@ func (a *Archive) readPage(query Query) (*statement.Page, error) {
 	defer builder.records.log.closeFile()
 	rowCount, maxRowCount := 0, min(max(query.Limit, 1), statement.MaxBinaryPageSize)
 	page.Payments = make([]statement.Entry, 0, maxRowCount)
+	if query.IsDescending {
+		var hasEarlier bool
+		if first, hasEarlier, err = a.findNewestStart(selected, first, last, maxRowCount); err != nil {
+			return nil, err
+		} else if hasEarlier {
+			page.NextCursor = encodeCursor(first - 1)
+		}
+	}
 	err = builder.records.scanPayments(selected, first, last, maxRowCount+1, func(found foundPayment) (bool, error) {
 		if rowCount++; rowCount > maxRowCount || !builder.hasCapacity(found.getNumber()) {
-			page.NextCursor = base64.RawURLEncoding.EncodeToString(found.appendEncoded(nil))
+			page.NextCursor = encodeCursor(found.position)
 			return false, nil
 		}
 		if found.getRow().fields.Amount == 0 && !query.HasVoids {
@@ -72,5 +87,12 @@ func (a *Archive) readPage(query Query) (*statement.Page, error) {
 	if err != nil {
 		return nil, err
 	}
+	if query.IsDescending {
+		slices.Reverse(page.Payments)
+	}
 	return page, nil
+}
+
+func encodeCursor(next position) string {
+	return base64.RawURLEncoding.EncodeToString(next.appendEncoded(nil))
 }

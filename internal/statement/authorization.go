@@ -24,8 +24,20 @@ const (
 	maxSignatureLifetime         = 10 * time.Minute
 	minTokenBytes, maxTokenBytes = 16, 256
 	schemeAccount                = "Voltra"
+	schemeGrant                  = "Voltra-Grant"
 	schemeOperator               = "Bearer"
 )
+
+var errMalformedAuthorization = errors.New("an account's history needs the Authorization header 'Voltra EXPIRY.SIGNATURE.RESPONSE_KEY' by its key, " +
+	"'Voltra-Grant' of a read grant, or 'Bearer TOKEN' of the archive's operator")
+
+// Account is the subject of an authorization.
+type Account struct {
+	Network payment.NetworkID
+	Address payment.Address
+	// Signer is its present signing key.
+	Signer [32]byte
+}
 
 // Authorization is the Authorization header of one request, and the key that decrypts its response.
 type Authorization struct {
@@ -41,9 +53,13 @@ func getSignedText(network payment.NetworkID, address payment.Address, expiresAt
 	return fmt.Appendf(nil, "voltra/history/2 %s %s %d %s %s", network, address, expiresAtSeconds, responseKey, target)
 }
 
-// NewAccountCredential grants access to the history of the account of seed. Whoever replays one of its headers cannot decrypt the response.
-func NewAccountCredential(network payment.NetworkID, seed [32]byte) Credential {
-	key, address := ed25519.NewKeyFromSeed(seed[:]), payment.NewKey(seed).GetAddress()
+// NewAccountCredential grants access to the history of address, whose signing key is signerSeed. Whoever replays one of its headers cannot decrypt the response.
+func NewAccountCredential(network payment.NetworkID, address payment.Address, signerSeed [32]byte) Credential {
+	return newSigningCredential(network, address, signerSeed, schemeAccount+" ")
+}
+
+func newSigningCredential(network payment.NetworkID, address payment.Address, seed [32]byte, headerPrefix string) Credential {
+	key := ed25519.NewKeyFromSeed(seed[:])
 	return func(now time.Time, target string) (Authorization, error) {
 		responseKey, err := responseKEM.GenerateKey()
 		if err != nil {
@@ -51,7 +67,7 @@ func NewAccountCredential(network payment.NetworkID, seed [32]byte) Credential {
 		}
 		expiresAt, publicKey := now.Add(maxSignatureLifetime/2).Unix(), hex.EncodeToString(responseKey.PublicKey().Bytes())
 		signature := ed25519.Sign(key, getSignedText(network, address, expiresAt, publicKey, target))
-		return Authorization{Header: fmt.Sprintf("%s %d.%x.%s", schemeAccount, expiresAt, signature, publicKey), responseKey: responseKey}, nil
+		return Authorization{Header: fmt.Sprintf("%s%d.%x.%s", headerPrefix, expiresAt, signature, publicKey), responseKey: responseKey}, nil
 	}
 }
 
@@ -75,9 +91,9 @@ func ReadToken(path string) (string, error) {
 	return token, nil
 }
 
-// VerifyAuthorization checks that an Authorization header grants access to the history of address. An empty operatorToken matches nothing.
+// VerifyAuthorization checks that an Authorization header grants access to the history of account. An empty operatorToken matches nothing.
 // The caller must pass its response through EncryptResponse.
-func VerifyAuthorization(header, target string, network payment.NetworkID, address payment.Address, operatorToken string, now time.Time) error {
+func VerifyAuthorization(header, target string, account Account, operatorToken string, now time.Time) (err error) {
 	scheme, value, _ := strings.Cut(header, " ")
 	if strings.EqualFold(scheme, schemeOperator) {
 		if operatorToken == "" || subtle.ConstantTimeCompare([]byte(value), []byte(operatorToken)) != 1 {
@@ -85,17 +101,25 @@ func VerifyAuthorization(header, target string, network payment.NetworkID, addre
 		}
 		return nil
 	}
+	key := account.Signer[:]
+	if strings.EqualFold(scheme, schemeGrant) {
+		if key, value, err = verifyGrant(value, account, now); err != nil {
+			return err
+		}
+	} else if !strings.EqualFold(scheme, schemeAccount) {
+		return errMalformedAuthorization
+	}
 	expiryText, signatureText, _ := strings.Cut(value, ".")
 	signatureText, responseKey, _ := strings.Cut(signatureText, ".")
 	expiresAt, expiryErr := strconv.ParseInt(expiryText, 10, 64)
 	signature, signatureErr := hex.DecodeString(signatureText)
 	switch {
-	case !strings.EqualFold(scheme, schemeAccount) || expiryErr != nil || signatureErr != nil || responseKey == "":
-		return errors.New("an account's history needs the Authorization header 'Voltra EXPIRY.SIGNATURE.RESPONSE_KEY' by its key, or 'Bearer TOKEN' of the archive's operator")
+	case expiryErr != nil || signatureErr != nil || responseKey == "":
+		return errMalformedAuthorization
 	case expiresAt < now.Unix() || expiresAt > now.Add(maxSignatureLifetime).Unix():
 		return fmt.Errorf("the signature expires at Unix time %d, expected %d to %d; check this device's clock", expiresAt, now.Unix(), now.Add(maxSignatureLifetime).Unix())
-	case !ed25519.Verify(address[:], getSignedText(network, address, expiresAt, responseKey, target), signature):
-		return fmt.Errorf("the signature is not by account %s for network %s and this request", address, network)
+	case !ed25519.Verify(key, getSignedText(account.Network, account.Address, expiresAt, responseKey, target), signature):
+		return fmt.Errorf("the signature is not by account %s for network %s and this request", account.Address, account.Network)
 	}
 	if _, err := EncryptResponse(header, nil); err != nil {
 		return fmt.Errorf("the response key is not 64 hex digits of an X25519 public key: %w", err)

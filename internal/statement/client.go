@@ -48,6 +48,13 @@ type ResponseError struct {
 	Problem payment.Problem
 }
 
+func newResponseError(location string, status int, body []byte) *ResponseError {
+	failure := &ResponseError{URL: location}
+	_ = json.Unmarshal(body, &failure.Problem) // a body that is not a problem document leaves only the status
+	failure.Problem.Status = status
+	return failure
+}
+
 // Error implements error.
 func (e *ResponseError) Error() string {
 	return fmt.Sprintf("GET %s: status %d, code %.64q: %.300q", e.URL, e.Problem.Status, e.Problem.Code, e.Problem.Detail)
@@ -62,7 +69,7 @@ type Client struct {
 
 // NewClient returns a client of the validator at baseURL. The requests about an account need credential.
 func NewClient(baseURL string, credential Credential) *Client {
-	return &Client{baseURL: strings.TrimSuffix(baseURL, "/"), httpClient: &http.Client{Timeout: requestTimeout}, credential: credential}
+	return &Client{baseURL: strings.TrimSuffix(baseURL, "/"), httpClient: http.DefaultClient, credential: credential}
 }
 
 // SetHTTPClient replaces the default HTTP client. Call it before the first request.
@@ -73,10 +80,10 @@ func (c *Client) GetCoverage(ctx context.Context) (*Coverage, error) {
 	return fetchJSON[Coverage](ctx, c, archivePath, nil)
 }
 
-// UpdateChain returns chain with the changes of the validators that the archive proves.
-func (c *Client) UpdateChain(ctx context.Context, chain *trust.Chain) (*trust.Chain, error) {
+// UpdateChain returns chain with the changes of the validators that the archive proves, and those proofs.
+func (c *Client) UpdateChain(ctx context.Context, chain *trust.Chain) (*trust.Chain, [][]byte, error) {
 	var fetchError error
-	chain, _, err := chain.FetchUpdates(func(previousNumber uint64) ([]byte, error) {
+	chain, updates, err := chain.FetchUpdates(func(previousNumber uint64) ([]byte, error) {
 		response, err := fetchJSON[trust.UpdateResponse](ctx, c, trust.UpdatePath, url.Values{"after": {strconv.FormatUint(previousNumber, 10)}})
 		if fetchError = err; err != nil {
 			return nil, err
@@ -86,7 +93,7 @@ func (c *Client) UpdateChain(ctx context.Context, chain *trust.Chain) (*trust.Ch
 	if err != nil && fetchError == nil {
 		err = newVerificationError("change of the validators: %w", err)
 	}
-	return chain, err
+	return chain, updates, err
 }
 
 // FindCheckpoint implements PeriodSource.
@@ -100,14 +107,14 @@ func (c *Client) FindCheckpoint(ctx context.Context, instant time.Time) (uint64,
 
 // ListPayments implements Source.
 func (c *Client) ListPayments(ctx context.Context, address payment.Address, period Range, cursor string) (*Page, error) {
-	return fetchValue(ctx, c, archivePath+"/accounts/"+address.String()+"/statement", url.Values{
+	return fetchValue(ctx, c, getAccountPath(address, "statement"), url.Values{
 		"from": {strconv.FormatUint(period.FirstCheckpoint, 10)}, "to": {strconv.FormatUint(period.LastCheckpoint, 10)}, "cursor": {cursor},
 	}, Authorization.decryptBytes, DecodeBinaryPage)
 }
 
 // FindPayments returns the first MaxPageSize payments with a reference, without proofs.
 func (c *Client) FindPayments(ctx context.Context, address payment.Address, period Range, reference payment.Reference) (*Page, error) {
-	return fetchJSON[Page](ctx, c, archivePath+"/accounts/"+address.String()+"/payments", url.Values{
+	return fetchJSON[Page](ctx, c, getAccountPath(address, "payments"), url.Values{
 		"from": {strconv.FormatUint(period.FirstCheckpoint, 10)}, "to": {strconv.FormatUint(period.LastCheckpoint, 10)},
 		"limit": {strconv.Itoa(MaxPageSize)}, "reference": {reference.String()},
 	})
@@ -115,7 +122,11 @@ func (c *Client) FindPayments(ctx context.Context, address payment.Address, peri
 
 // ProveBalance implements Source.
 func (c *Client) ProveBalance(ctx context.Context, address payment.Address, number uint64) (*BalanceProof, error) {
-	return fetchJSON[BalanceProof](ctx, c, archivePath+fmt.Sprintf("/accounts/%s/balances/%d", address, number), nil)
+	return fetchJSON[BalanceProof](ctx, c, getAccountPath(address, "balances/"+formatInteger(number)), nil)
+}
+
+func getAccountPath(address payment.Address, route string) string {
+	return archivePath + "/accounts/" + address.String() + "/" + route
 }
 
 func fetchJSON[T any](ctx context.Context, c *Client, path string, query url.Values) (*T, error) {
@@ -132,7 +143,7 @@ func fetchValue[T any](ctx context.Context, c *Client, path string, query url.Va
 	target := strings.TrimSuffix(path+"?"+query.Encode(), "?")
 	location := c.baseURL + target
 	for attempt := 1; ; attempt++ {
-		status, body, err := c.fetchBody(ctx, target, strings.HasPrefix(path, archivePath+"/accounts/"), decrypt)
+		status, body, err := c.fetchBody(ctx, target, decrypt)
 		switch {
 		case err != nil:
 			return nil, err
@@ -143,10 +154,7 @@ func fetchValue[T any](ctx context.Context, c *Client, path string, query url.Va
 			}
 			return result, nil
 		case attempt == maxAttempts || status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable:
-			failure := &ResponseError{URL: location}
-			_ = json.Unmarshal(body, &failure.Problem) // a body that is not a problem document leaves only the status
-			failure.Problem.Status = status
-			return nil, failure
+			return nil, newResponseError(location, status, body)
 		}
 		select {
 		case <-ctx.Done():
@@ -156,19 +164,25 @@ func fetchValue[T any](ctx context.Context, c *Client, path string, query url.Va
 	}
 }
 
-func (c *Client) fetchBody(ctx context.Context, target string, needsCredential bool, decrypt decryptFunc) (status int, body []byte, err error) {
+func (c *Client) sendRequest(ctx context.Context, target string) (response *http.Response, authorization Authorization, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.baseURL+target, nil)
 	if err != nil {
-		return 0, nil, err
+		return nil, authorization, err
 	}
-	var authorization Authorization
-	if needsCredential && c.credential != nil {
+	if strings.HasPrefix(target, archivePath+"/accounts/") && c.credential != nil {
 		if authorization, err = c.credential(time.Now(), target); err != nil {
-			return 0, nil, err
+			return nil, authorization, err
 		}
 		request.Header.Set("Authorization", authorization.Header)
 	}
-	response, err := c.httpClient.Do(request)
+	response, err = c.httpClient.Do(request)
+	return response, authorization, err
+}
+
+func (c *Client) fetchBody(ctx context.Context, target string, decrypt decryptFunc) (status int, body []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, authorization, err := c.sendRequest(ctx, target)
 	if err != nil {
 		return 0, nil, err
 	}

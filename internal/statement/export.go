@@ -58,8 +58,23 @@ type exporter struct {
 	lastLeafIndex  uint32
 }
 
+// rowWriter receives the verified rows of a period. They are complete only if verifyPeriod succeeds.
+type rowWriter interface {
+	writeBalance(rowType string, balance *Balance)
+	writeEntry(entry *Entry) error
+}
+
 // Export writes the statement of address for period to output as CSV. The output is valid only if the error is nil.
 func Export(ctx context.Context, network *trust.Chain, source Source, address payment.Address, period Range, output io.Writer) (*Summary, error) {
+	table := newTable(output, address)
+	summary, err := verifyPeriod(ctx, network, source, address, period, table)
+	if err != nil {
+		return nil, err
+	}
+	return summary, table.flushRows()
+}
+
+func verifyPeriod(ctx context.Context, network *trust.Chain, source Source, address payment.Address, period Range, output rowWriter) (*Summary, error) {
 	if period.FirstCheckpoint == 0 || period.FirstCheckpoint-1 > period.LastCheckpoint {
 		return nil, fmt.Errorf("the period from checkpoint %d to %d is reversed or starts before checkpoint 1", period.FirstCheckpoint, period.LastCheckpoint)
 	}
@@ -67,16 +82,15 @@ func Export(ctx context.Context, network *trust.Chain, source Source, address pa
 	if err := e.proveBalances(ctx, period); err != nil {
 		return nil, err
 	}
-	table := newTable(output, address)
-	table.writeBalance(rowOpening, &e.summary.Opening)
-	if err := e.addPages(ctx, period, table); err != nil {
+	output.writeBalance(rowOpening, &e.summary.Opening)
+	if err := e.addPages(ctx, period, output); err != nil {
 		return nil, err
 	}
 	if err := e.checkTotals(); err != nil {
 		return nil, err
 	}
-	table.writeBalance(rowClosing, &e.summary.Closing)
-	return &e.summary, table.flushRows()
+	output.writeBalance(rowClosing, &e.summary.Closing)
+	return &e.summary, nil
 }
 
 func newBalance(header *ledger.Header, account ledger.Account) Balance {
@@ -92,7 +106,7 @@ func (e *exporter) proveBalances(ctx context.Context, period Range) error {
 		return err
 	}
 	if len(proof) == 0 {
-		return fmt.Errorf("the archive reports that account %s does not exist at checkpoint %d", e.summary.Address, period.LastCheckpoint)
+		return fmt.Errorf("%w: %s at checkpoint %d", ErrNoAccount, e.summary.Address, period.LastCheckpoint)
 	}
 	closing, accountIndex, err := ledger.VerifyAccountProof(closingHeader, &e.summary.Address, proof)
 	if err != nil {
@@ -115,7 +129,7 @@ func (e *exporter) proveBalances(ctx context.Context, period Range) error {
 }
 
 // addPages fetches the next page while it verifies the previous one.
-func (e *exporter) addPages(ctx context.Context, period Range, output *table) error {
+func (e *exporter) addPages(ctx context.Context, period Range, output rowWriter) error {
 	group, ctx := errgroup.WithContext(ctx)
 	pages, address := make(chan *Page), e.summary.Address
 	group.Go(func() error {
@@ -147,7 +161,7 @@ func (e *exporter) addPages(ctx context.Context, period Range, output *table) er
 	return group.Wait()
 }
 
-func (e *exporter) addPage(page *Page, output *table) (err error) {
+func (e *exporter) addPage(page *Page, output rowWriter) (err error) {
 	var header *ledger.Header
 	remainingHeaders := page.Checkpoints
 	for index := range page.Payments {
@@ -164,8 +178,11 @@ func (e *exporter) addPage(page *Page, output *table) (err error) {
 		if err := e.addEntry(entry, header); err != nil {
 			return err
 		}
-		if entry.Amount > 0 { // A void only accounts for its sequence number.
-			output.writeEntry(entry)
+		if entry.Amount == 0 { // A void only accounts for its sequence number.
+			continue
+		}
+		if err := output.writeEntry(entry); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -51,7 +51,7 @@ func (t *table) writeBalance(rowType string, balance *Balance) {
 		"", "", "", "0x"+balance.SnapshotRoot.String())
 }
 
-func (t *table) writeEntry(entry *Entry) {
+func (t *table) writeEntry(entry *Entry) error {
 	rowType, counterparty, credit, debit := rowSelf, t.address, formatInteger(entry.Amount), formatInteger(entry.Amount)
 	if entry.Payer != t.address {
 		rowType, counterparty, debit = rowCredit, entry.Payer, ""
@@ -63,6 +63,7 @@ func (t *table) writeEntry(entry *Entry) {
 	}
 	t.writeRow(rowType, formatInteger(entry.Checkpoint), t.timeCell, credit, debit, "",
 		counterparty.String(), "0x"+entry.Reference.String(), "0x"+entry.PaymentID.String(), "")
+	return nil
 }
 
 func (t *table) flushRows() error {

@@ -73,7 +73,7 @@ func (e *Entry) GetFields() (*payment.Payment, error) {
 // Page is the body of GET /v1/archive/accounts/{address}/payments.
 type Page struct {
 	Range
-	Payments    []Entry           `json:"payments" doc:"By checkpoint, then in the order in which the checkpoint applied them"`
+	Payments    []Entry           `json:"payments" doc:"By checkpoint, then in the order in which the checkpoint applied them. order=desc reverses that"`
 	Checkpoints []CertifiedHeader `json:"checkpoints,omitempty" doc:"Only with proofs=true: one for each checkpoint of payments, in the same order"`
 	NextCursor  string            `json:"next_cursor,omitempty" doc:"Absent on the last page"`
 }

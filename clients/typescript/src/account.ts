@@ -41,7 +41,7 @@ async function followPath(path: Bytes, index: number, size: number): Promise<{ e
   return { element: element!, root: root! };
 }
 
-async function verifyAccountProof(header: Header, address: string, proof: Bytes): Promise<Pick<Account, "balance" | "nextSequence">> {
+export async function verifyAccountProof(header: Header, address: string, proof: Bytes): Promise<Pick<Account, "balance" | "nextSequence"> & { index: number }> {
   requireThat(proof.length === OFFSETS.end && proof[0] === PROOF_VERSION, "the account proof is malformed");
   const fields = new DataView(proof.buffer);
   const [index, openingCount] = [fields.getUint32(OFFSETS.index), fields.getUint32(OFFSETS.openingCount)];
@@ -53,7 +53,7 @@ async function verifyAccountProof(header: Header, address: string, proof: Bytes)
   const root = await computeHash(ACCOUNTS_DOMAIN, proof.subarray(OFFSETS.openingCount, OFFSETS.otherKeysRoot), account.root, ...keyRoots);
   requireThat(encodeHex(root) === header.accountsRoot, "the account proof does not match the accounts root");
   const values = new DataView(account.element.buffer);
-  return { balance: values.getBigUint64(0, true), nextSequence: values.getBigUint64(8, true) };
+  return { index, balance: values.getBigUint64(0, true), nextSequence: values.getBigUint64(8, true) };
 }
 
 /** It also waits for earlier.pendingCheckpoint, unless the gateway that has claimed it withdraws the claim. */
@@ -73,7 +73,7 @@ export function queryCertifiedAccount(reader: CheckpointReader, address: string,
       const [pendingCheckpoint, rank] = [earlier ? 0 : Math.min(claimedNumber, checkpoint.number + MAX_PENDING_DISTANCE), rankHeader(header)];
       const claims = { isOutdated: pendingCheckpoint > 0 || !isRecent(header), pendingCheckpoint, gateway };
       if (!body.proof) return { value: { balance: 0n, nextSequence: 0n, isVerified: false, ...claims }, rank: pendingCheckpoint > 0 ? PENDING_ACCOUNT_RANK : MISSING_ACCOUNT_RANK };
-      const values = await verifyAccountProof(header, address, decodeBase64(`${body.proof}`));
+      const { index: _, ...values } = await verifyAccountProof(header, address, decodeBase64(`${body.proof}`));
       await reader.certifyHeader(gateway, header, signal);
       return { value: { ...values, isVerified: true, checkpoint, ...claims }, rank, isRecent: !claims.isOutdated };
     }

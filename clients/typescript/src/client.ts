@@ -6,6 +6,8 @@ import { type Bytes, decodeHex, encodeHex } from "./bytes.js";
 import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
 import { OutcomeUnknownError } from "./errors.js";
 import type { Checkpoint } from "./header.js";
+import { ArchiveReader, MAX_HISTORY_COUNT, followHistory } from "./history.js";
+import type { History } from "./history_proof.js";
 import { runWithTimeout } from "./http.js";
 import type { Network } from "./network.js";
 import { type Payment, type Sale, type SignedPayment, checkSale, computePaymentId } from "./payment.js";
@@ -13,6 +15,7 @@ import { LinkMeter, MAX_SMALL_VALIDATOR_COUNT } from "./slow_link.js";
 import { NetworkCheck, queryReceipt } from "./query.js";
 import { MAX_LIFETIME_EPOCHS, MAX_RANGED_LIFETIME_SECONDS, computeLastEpoch } from "./ranged.js";
 import { Ranking } from "./ranking.js";
+import type { ReadAccess } from "./read_access.js";
 import type { Receipt } from "./receipt.js";
 import { awaitRequestClosed, checkUnpaid } from "./renewal.js";
 import type { PaymentRequest } from "./request.js";
@@ -157,6 +160,27 @@ export class Client {
   /** Returns the first gateway's claim of the current account. An honest one counts every payment that was final 1 s earlier. */
   async getUnverifiedAccount(address: string, options: WaitOptions = {}): Promise<Account> {
     return queryUnverifiedAccount(this.#createReader(options), this.#context.networkCheck, encodeAddress(decodeAddress(address)));
+  }
+
+  /**
+   * Returns about count of the newest payments up to lastCheckpoint, the newest first, from a gateway in archive mode. It proves that none is missing.
+   * It returns whole checkpoints, so pass opening.checkpoint for the next page, until that is 0. It throws an AggregateError.
+   */
+  async listPayments(access: ReadAccess, { lastCheckpoint, count = 20, ...options }: WaitOptions & { lastCheckpoint?: number; count?: number } = {}): Promise<History> {
+    if (!Number.isInteger(count) || count < 1 || count > MAX_HISTORY_COUNT) throw new RangeError(`count must be an integer from 1 to ${MAX_HISTORY_COUNT}`);
+    if (lastCheckpoint !== undefined && !(Number.isSafeInteger(lastCheckpoint) && lastCheckpoint >= 1)) throw new RangeError("lastCheckpoint must be an integer of at least 1");
+    return this.#createReader(options).queryGateways(async (gateway, signal) => (
+      { value: await new ArchiveReader(this.#context.updater, gateway, access, signal).listNewest(lastCheckpoint, count), rank: Infinity }));
+  }
+
+  /**
+   * Passes onHistory the payments after afterCheckpoint, oldest first and each once, and awaits its result. Store closing.checkpoint with their
+   * effects, and resume from it. It uses the archives in turn, outlasts their outages, and resolves when signal aborts. It throws the
+   * error of onHistory, or an AggregateError if each gateway has refused the request or sent a false proof twice in a row.
+   */
+  async followPayments(access: ReadAccess, afterCheckpoint: number, onHistory: (history: History) => unknown, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
+    if (!Number.isSafeInteger(afterCheckpoint) || afterCheckpoint < 0) throw new RangeError("afterCheckpoint must be an integer of at least 0");
+    return followHistory(this.#context.updater, [...this.#context.ranking.gateways], access, afterCheckpoint, onHistory, signal);
   }
 
   /** Returns the newest certified checkpoint, verified. */

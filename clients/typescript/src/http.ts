@@ -8,7 +8,7 @@ const THROTTLED_BYTES_PER_MILLISECOND = (8 << 20) / 1000;
 /** setTimeout fires at once for a longer delay. */
 const MAX_TIMER_MILLIS = 2 ** 31 - 1;
 /** Every successful response of a gateway has one of these, and the page of a captive portal has none. */
-const GATEWAY_FIELDS = ["payment_id", "payments", "network_id", "header", "next_sequence"];
+const GATEWAY_FIELDS = ["payment_id", "payments", "network_id", "header", "next_sequence", "ranges"];
 
 export class NotAGatewayError extends Error {}
 

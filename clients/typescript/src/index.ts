@@ -3,11 +3,13 @@ export { decodeAddress, encodeAddress } from "./address.js";
 export { Client, type ClientOptions, type WaitOptions } from "./client.js";
 export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError, RefusedError, RepeatError, SaleMismatchError, TrustExpiredError } from "./errors.js";
 export type { Checkpoint } from "./header.js";
+export type { History, HistoryBalance, HistoryEntry } from "./history_proof.js";
 export { type Genesis, Network } from "./network.js";
 export {
   type FieldsToSign, Key, type Payment, type Sale, type SignedPayment, computePaymentId, createReference, encodePayment, formatPayment, parsePayment,
 } from "./payment.js";
 export type { RangedFields } from "./ranged.js";
+export { ReadAccess, createReadGrant } from "./read_access.js";
 export { type Receipt, verifyReceipt } from "./receipt.js";
 export { RequestPaidError } from "./renewal.js";
 export { type PaymentRequest, formatRequest, parseRequest } from "./request.js";

@@ -75,6 +75,11 @@ export async function computePaymentId(networkId: string, payment: Payment): Pro
   return encodeHex(await computeHash(encodePayment(networkId, payment)));
 }
 
+/** Is computePaymentId for an entry of the ledger, which can be a void. */
+export async function computeSpendId(networkId: string, spend: Payment): Promise<string> {
+  return encodeHex(await computeHash(encodeSpend(networkId, spend, 0n)));
+}
+
 /**
  * Returns the ID of the payment or void that a response names as the rival of refused. It throws a RangeError if that is malformed.
  * The ID of a ranged rival does not cover its coin, so the caller must check the sequence of its receipt.
@@ -85,7 +90,7 @@ export async function computeRivalId(networkId: string, refused: Payment, rival:
     ...parseSequenceFields({ ...rival, sequence: `${refused.sequence}` }), payer: refused.payer, payee: `${rival.payee}`,
     amount: parseUint64(rival.amount, "amount"), expiresAt: parseTime(`${rival.expires_at}`), reference: `${rival.reference}`,
   };
-  const rivalId = encodeHex(await computeHash(encodeSpend(networkId, spend, 0n)));
+  const rivalId = await computeSpendId(networkId, spend);
   if (rivalId === (await computePaymentId(networkId, refused))) throw new RangeError("the rival is the payment itself");
   return rivalId;
 }
@@ -181,6 +186,13 @@ export class Key {
   /** Returns the proof that this key cancels a payment. Client.cancelPayment calls it. */
   async signVoid(paymentId: string): Promise<string> {
     return this.#signHash(VOID_DOMAIN, decodeHex(paymentId, 32, "paymentId"));
+  }
+
+  /** Signs the authorization of a read. ReadAccess calls it. The message exceeds 32 bytes, so it is no payment ID. */
+  async signText(domain: "history/2" | "grant/1", text: string): Promise<string> {
+    const message = encodeText(`voltra/${domain} ${text}`);
+    if (message.length <= 32) throw new RangeError("text must start with a network ID");
+    return encodeHex(new Uint8Array(await crypto.subtle.sign("Ed25519", this.#privateKey, message)));
   }
 
   async #signHash(...parts: Bytes[]): Promise<string> {

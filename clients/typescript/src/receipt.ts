@@ -3,7 +3,7 @@
 import { computeRoot } from "./attestation.js";
 import { computeHash, decodeBase64, decodeHex, encodeHex, encodeUint64 } from "./bytes.js";
 import { InvalidReceiptError } from "./errors.js";
-import { decodeHeader } from "./header.js";
+import { type Header, decodeHeader } from "./header.js";
 import { requireThat } from "./reader.js";
 import type { Network } from "./network.js";
 import { type Payment, type Sale, checkSale, computePaymentId } from "./payment.js";
@@ -21,16 +21,20 @@ export interface Receipt {
   path: string[] | null;
 }
 
+/** Throws a RangeError unless proof leads from the payment to the payments root of header. coin is that of a ranged payment. */
+export async function checkPath(header: Header, paymentId: string, coin: bigint | undefined, proof: { leaf_index: number; path?: string[] | null }): Promise<void> {
+  requireThat(Number.isInteger(proof.leaf_index) && proof.leaf_index >= 0, "leaf_index is not an index");
+  const path = (proof.path ?? []).map((node) => decodeHex(node, 32, "a node of path"));
+  const leaf = await computeHash([0], decodeHex(paymentId, 32, "paymentId"), coin === undefined ? [] : encodeUint64(coin));
+  const root = await computeRoot(leaf, { leafIndex: proof.leaf_index, leafCount: header.paymentCount, path });
+  requireThat(root !== undefined && encodeHex(root) === header.paymentsRoot, "path does not lead from the payment to the payments root");
+}
+
 async function checkInclusion(network: Network, paymentId: string, receipt: Receipt): Promise<void> {
   requireThat(receipt.payment_id === paymentId, "it names another payment");
   const header = await decodeHeader(network, receipt.header);
   requireThat(header.checkpoint.number === receipt.epoch, `header has the number ${header.checkpoint.number}, which is not the epoch of the receipt`);
-
-  requireThat(Number.isInteger(receipt.leaf_index) && receipt.leaf_index >= 0, "leaf_index is not an index");
-  const path = (receipt.path ?? []).map((node) => decodeHex(node, 32, "a node of path"));
-  const leaf = await computeHash([0], decodeHex(paymentId, 32, "paymentId"), receipt.sequence === undefined ? [] : encodeUint64(parseUint64(receipt.sequence, "sequence")));
-  const root = await computeRoot(leaf, { leafIndex: receipt.leaf_index, leafCount: header.paymentCount, path });
-  requireThat(root !== undefined && encodeHex(root) === header.paymentsRoot, "path does not lead from the payment to the payments root");
+  await checkPath(header, paymentId, receipt.sequence === undefined ? undefined : parseUint64(receipt.sequence, "sequence"), receipt);
   await network.chain.verifyHeader(header, decodeBase64(receipt.certificate));
 }
 
