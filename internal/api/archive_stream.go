@@ -39,7 +39,6 @@ type accountStream struct {
 	*Server
 	address       payment.Address
 	authorization string
-	writer        http.ResponseWriter
 	// nextNumber is the first checkpoint that no event has covered.
 	nextNumber uint64
 	sentAt     time.Time
@@ -65,7 +64,6 @@ func (s *Server) followArchivedPayments(ctx context.Context, input *archiveEvent
 		defer slot.ReleaseAmount()
 		response.SetHeader("Content-Type", eventContentType)
 		response.SetHeader("Cache-Control", "no-store")
-		stream.writer = response.BodyWriter().(http.ResponseWriter)
 		stream.sendEvents(ctx)
 	}}, nil
 }
@@ -92,7 +90,7 @@ func (s *accountStream) readProgress() (*bodyOutput[archiveProgress], *problem) 
 
 // sendEvents ends the stream at any failure. The client's next request gets the cause.
 func (s *accountStream) sendEvents(ctx context.Context) {
-	if !s.writeText(": open\n\n") {
+	if httplimit.WriteEvent(ctx, []byte(": open\n\n")) != nil {
 		return
 	}
 	for end := time.Now().Add(statement.StreamLifetime); ctx.Err() == nil && time.Now().Before(end); {
@@ -133,7 +131,7 @@ func (s *accountStream) sendRange(ctx context.Context, period statement.Range) (
 		if failure != nil {
 			return false
 		}
-		if event.Page, query.Cursor = *page.Body, page.Body.NextCursor; !s.writeEvent(&event) {
+		if event.Page, query.Cursor = *page.Body, page.Body.NextCursor; !s.writeEvent(ctx, &event) {
 			return false
 		} else if query.Cursor == "" {
 			s.nextNumber, s.sentAt = query.Period.LastCheckpoint+1, time.Now()
@@ -143,20 +141,12 @@ func (s *accountStream) sendRange(ctx context.Context, period statement.Range) (
 }
 
 // writeEvent gives only the last event of a range an ID, so that a client resumes at the start of a range.
-func (s *accountStream) writeEvent(event *statement.Event) (isOpen bool) {
+func (s *accountStream) writeEvent(ctx context.Context, event *statement.Event) (isOpen bool) {
 	body, encryptionErr := statement.EncryptResponse(s.authorization, event)
 	data, encodingErr := json.Marshal(body)
 	idLine := ""
 	if event.NextCursor == "" {
 		idLine = fmt.Sprintf("id: %d\n", event.LastCheckpoint)
 	}
-	return cmp.Or(encryptionErr, encodingErr) == nil && s.writeText(fmt.Sprintf("%sdata: %s\n\n", idLine, data))
-}
-
-// writeText allows for the wait until the next event in its deadline, because an expired one closes an HTTP/2 stream.
-func (s *accountStream) writeText(text string) (isOpen bool) {
-	controller := http.NewResponseController(s.writer)
-	deadlineErr := controller.SetWriteDeadline(time.Now().Add(3 * statement.IdleEventInterval))
-	_, writeErr := s.writer.Write([]byte(text))
-	return cmp.Or(deadlineErr, writeErr, controller.Flush()) == nil
+	return cmp.Or(encryptionErr, encodingErr) == nil && httplimit.WriteEvent(ctx, fmt.Appendf(nil, "%sdata: %s\n\n", idLine, data)) == nil
 }

@@ -1,6 +1,7 @@
 package httplimit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -177,6 +178,21 @@ func (r *openRequest) Write(data []byte) (int, error) {
 		r.cancel(nil) // huma panics after a failed write unless the context is cancelled.
 	}
 	return count, err
+}
+
+// WriteEvent sends a part of a long response to the request of ctx. That part has its own write timeout, and holds memory only until it is sent.
+func WriteEvent(ctx context.Context, data []byte) error {
+	r := getOpenRequest(ctx)
+	controller, reservedBytes := http.NewResponseController(r.ResponseWriter), r.reservedBytes
+	defer func() {
+		r.reservedBytes, r.writtenBytes = reservedBytes, 0
+		r.memory.setAmount(reservedBytes)
+	}()
+	if err := cmp.Or(controller.SetWriteDeadline(time.Now().Add(2*readTimeout)), ctx.Err()); err != nil { // An abort can precede that deadline.
+		return err
+	}
+	_, err := r.Write(data)
+	return cmp.Or(err, controller.Flush())
 }
 
 // abortRequest ends the waits, reads and writes of the handler.

@@ -1,6 +1,7 @@
 package h2server
 
 import (
+	"cmp"
 	"net/http"
 	"strconv"
 	"strings"
@@ -68,8 +69,10 @@ type Stream interface {
 
 // responseWriter belongs to the goroutine of its handler.
 type responseWriter struct {
-	stream            *stream
-	startTime         time.Time
+	stream    *stream
+	startTime time.Time
+	// deadline replaces Server.WriteTimeout unless it is zero.
+	deadline          time.Time
 	header            http.Header
 	isHead, hasHeader bool
 }
@@ -119,12 +122,21 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 
 func (w *responseWriter) waitUntilSent() error {
 	s := w.stream
-	err := s.waitUntil(w.startTime.Add(s.connection.server.WriteTimeout), func() bool { return s.queue == nil })
+	err := s.waitUntil(cmp.Or(w.deadline, w.startTime.Add(s.connection.server.WriteTimeout)), func() bool { return s.queue == nil })
 	if err != nil {
 		s.resetStream(http2.ErrCodeInternal)
 	}
 	return err
 }
+
+// SetWriteDeadline serves http.ResponseController.
+func (w *responseWriter) SetWriteDeadline(deadline time.Time) error {
+	w.deadline = deadline
+	return nil
+}
+
+// Flush implements http.Flusher. Write buffers nothing.
+func (w *responseWriter) Flush() {}
 
 // ResetStream implements Stream.
 func (w *responseWriter) ResetStream() {

@@ -12,6 +12,7 @@ import { fileURLToPath } from "node:url";
 import decodeQrCode from "jsqr";
 import { chromium } from "playwright-core";
 import { Client, Key, Network, createReference, createSecret, deriveReference, formatPayment, parseRequest, verifyReceipt } from "../../dist/index.js";
+import { readManifest } from "./manifest.js";
 
 const directory = mkdtempSync(join(tmpdir(), "voltra-browser-"));
 const executable = join(directory, "voltra");
@@ -24,12 +25,6 @@ function findChromium() {
   const path = process.env.CHROMIUM ?? process.env.PATH.split(delimiter).map((entry) => join(entry, "chromium")).find(existsSync);
   assert.ok(path, "chromium is not on PATH, and CHROMIUM is not set");
   return path;
-}
-
-async function readManifest(stream) {
-  let output = "";
-  for await (const chunk of stream.iterator({ destroyOnReturn: false })) if ((output += chunk).endsWith("\n}\n")) return JSON.parse(output);
-  throw new Error(`voltra devnet ended with the output ${output}`);
 }
 
 const runVoltra = (...parameters) => execFileSync(executable, parameters, { cwd: directory, encoding: "utf8", env: { ...process.env, VOLTRA_DEVNET: devnetDirectory } });

@@ -22,7 +22,7 @@ async function followPath(path, index, size) {
     }
     return { element: element, root: root };
 }
-async function verifyAccountProof(header, address, proof) {
+export async function verifyAccountProof(header, address, proof) {
     requireThat(proof.length === OFFSETS.end && proof[0] === PROOF_VERSION, "the account proof is malformed");
     const fields = new DataView(proof.buffer);
     const [index, openingCount] = [fields.getUint32(OFFSETS.index), fields.getUint32(OFFSETS.openingCount)];
@@ -34,7 +34,7 @@ async function verifyAccountProof(header, address, proof) {
     const root = await computeHash(ACCOUNTS_DOMAIN, proof.subarray(OFFSETS.openingCount, OFFSETS.otherKeysRoot), account.root, ...keyRoots);
     requireThat(encodeHex(root) === header.accountsRoot, "the account proof does not match the accounts root");
     const values = new DataView(account.element.buffer);
-    return { balance: values.getBigUint64(0, true), nextSequence: values.getBigUint64(8, true) };
+    return { index, balance: values.getBigUint64(0, true), nextSequence: values.getBigUint64(8, true) };
 }
 export function queryCertifiedAccount(reader, address, minCheckpoint, earlier) {
     const [lowestNumber, awaitedNumber] = [Math.max(minCheckpoint, reader.roots.highestNumber), earlier?.pendingCheckpoint ?? 0];
@@ -53,7 +53,7 @@ export function queryCertifiedAccount(reader, address, minCheckpoint, earlier) {
             const claims = { isOutdated: pendingCheckpoint > 0 || !isRecent(header), pendingCheckpoint, gateway };
             if (!body.proof)
                 return { value: { balance: 0n, nextSequence: 0n, isVerified: false, ...claims }, rank: pendingCheckpoint > 0 ? PENDING_ACCOUNT_RANK : MISSING_ACCOUNT_RANK };
-            const values = await verifyAccountProof(header, address, decodeBase64(`${body.proof}`));
+            const { index: _, ...values } = await verifyAccountProof(header, address, decodeBase64(`${body.proof}`));
             await reader.certifyHeader(gateway, header, signal);
             return { value: { ...values, isVerified: true, checkpoint, ...claims }, rank, isRecent: !claims.isOutdated };
         }

@@ -5,6 +5,7 @@ import { beginSale, fetchPaidClaim } from "./begin_sale.js";
 import { decodeHex, encodeHex } from "./bytes.js";
 import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
 import { OutcomeUnknownError } from "./errors.js";
+import { ArchiveReader, MAX_HISTORY_COUNT, followHistory } from "./history.js";
 import { runWithTimeout } from "./http.js";
 import { checkSale, computePaymentId } from "./payment.js";
 import { LinkMeter, MAX_SMALL_VALIDATOR_COUNT } from "./slow_link.js";
@@ -98,6 +99,18 @@ export class Client {
     }
     async getUnverifiedAccount(address, options = {}) {
         return queryUnverifiedAccount(this.#createReader(options), this.#context.networkCheck, encodeAddress(decodeAddress(address)));
+    }
+    async listPayments(access, { lastCheckpoint, count = 20, ...options } = {}) {
+        if (!Number.isInteger(count) || count < 1 || count > MAX_HISTORY_COUNT)
+            throw new RangeError(`count must be an integer from 1 to ${MAX_HISTORY_COUNT}`);
+        if (lastCheckpoint !== undefined && !(Number.isSafeInteger(lastCheckpoint) && lastCheckpoint >= 1))
+            throw new RangeError("lastCheckpoint must be an integer of at least 1");
+        return this.#createReader(options).queryGateways(async (gateway, signal) => ({ value: await new ArchiveReader(this.#context.updater, gateway, access, signal).listNewest(lastCheckpoint, count), rank: Infinity }));
+    }
+    async followPayments(access, afterCheckpoint, onHistory, { signal } = {}) {
+        if (!Number.isSafeInteger(afterCheckpoint) || afterCheckpoint < 0)
+            throw new RangeError("afterCheckpoint must be an integer of at least 0");
+        return followHistory(this.#context.updater, [...this.#context.ranking.gateways], access, afterCheckpoint, onHistory, signal);
     }
     async getLatestCheckpoint(options = {}) {
         return (await this.#createReader(options).getHeader()).checkpoint;

@@ -3,7 +3,7 @@ const MAX_ELEMENT_COUNT = 1024;
 const UNTHROTTLED_BYTES = 128 << 10;
 const THROTTLED_BYTES_PER_MILLISECOND = (8 << 20) / 1000;
 const MAX_TIMER_MILLIS = 2 ** 31 - 1;
-const GATEWAY_FIELDS = ["payment_id", "payments", "network_id", "header", "next_sequence"];
+const GATEWAY_FIELDS = ["payment_id", "payments", "network_id", "header", "next_sequence", "ranges"];
 export class NotAGatewayError extends Error {
 }
 const throttleEndMillis = new Map();

@@ -3,6 +3,7 @@ export { Client } from "./client.js";
 export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError, RefusedError, RepeatError, SaleMismatchError, TrustExpiredError } from "./errors.js";
 export { Network } from "./network.js";
 export { Key, computePaymentId, createReference, encodePayment, formatPayment, parsePayment, } from "./payment.js";
+export { ReadAccess, createReadGrant } from "./read_access.js";
 export { verifyReceipt } from "./receipt.js";
 export { RequestPaidError } from "./renewal.js";
 export { formatRequest, parseRequest } from "./request.js";

@@ -31,6 +31,9 @@ async function computeRequestKey(payment, { lastEpoch }) {
 export async function computePaymentId(networkId, payment) {
     return encodeHex(await computeHash(encodePayment(networkId, payment)));
 }
+export async function computeSpendId(networkId, spend) {
+    return encodeHex(await computeHash(encodeSpend(networkId, spend, 0n)));
+}
 export async function computeRivalId(networkId, refused, rival) {
     if (refused.ranged)
         throw new RangeError("a rival refuses no ranged payment, which can spend a later coin");
@@ -38,7 +41,7 @@ export async function computeRivalId(networkId, refused, rival) {
         ...parseSequenceFields({ ...rival, sequence: `${refused.sequence}` }), payer: refused.payer, payee: `${rival.payee}`,
         amount: parseUint64(rival.amount, "amount"), expiresAt: parseTime(`${rival.expires_at}`), reference: `${rival.reference}`,
     };
-    const rivalId = encodeHex(await computeHash(encodeSpend(networkId, spend, 0n)));
+    const rivalId = await computeSpendId(networkId, spend);
     if (rivalId === (await computePaymentId(networkId, refused)))
         throw new RangeError("the rival is the payment itself");
     return rivalId;
@@ -116,6 +119,12 @@ export class Key {
     }
     async signVoid(paymentId) {
         return this.#signHash(VOID_DOMAIN, decodeHex(paymentId, 32, "paymentId"));
+    }
+    async signText(domain, text) {
+        const message = encodeText(`voltra/${domain} ${text}`);
+        if (message.length <= 32)
+            throw new RangeError("text must start with a network ID");
+        return encodeHex(new Uint8Array(await crypto.subtle.sign("Ed25519", this.#privateKey, message)));
     }
     async #signHash(...parts) {
         return encodeHex(new Uint8Array(await crypto.subtle.sign("Ed25519", this.#privateKey, await computeHash(...parts))));

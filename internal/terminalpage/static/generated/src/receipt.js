@@ -5,15 +5,18 @@ import { decodeHeader } from "./header.js";
 import { requireThat } from "./reader.js";
 import { checkSale, computePaymentId } from "./payment.js";
 import { parseUint64 } from "./values.js";
+export async function checkPath(header, paymentId, coin, proof) {
+    requireThat(Number.isInteger(proof.leaf_index) && proof.leaf_index >= 0, "leaf_index is not an index");
+    const path = (proof.path ?? []).map((node) => decodeHex(node, 32, "a node of path"));
+    const leaf = await computeHash([0], decodeHex(paymentId, 32, "paymentId"), coin === undefined ? [] : encodeUint64(coin));
+    const root = await computeRoot(leaf, { leafIndex: proof.leaf_index, leafCount: header.paymentCount, path });
+    requireThat(root !== undefined && encodeHex(root) === header.paymentsRoot, "path does not lead from the payment to the payments root");
+}
 async function checkInclusion(network, paymentId, receipt) {
     requireThat(receipt.payment_id === paymentId, "it names another payment");
     const header = await decodeHeader(network, receipt.header);
     requireThat(header.checkpoint.number === receipt.epoch, `header has the number ${header.checkpoint.number}, which is not the epoch of the receipt`);
-    requireThat(Number.isInteger(receipt.leaf_index) && receipt.leaf_index >= 0, "leaf_index is not an index");
-    const path = (receipt.path ?? []).map((node) => decodeHex(node, 32, "a node of path"));
-    const leaf = await computeHash([0], decodeHex(paymentId, 32, "paymentId"), receipt.sequence === undefined ? [] : encodeUint64(parseUint64(receipt.sequence, "sequence")));
-    const root = await computeRoot(leaf, { leafIndex: receipt.leaf_index, leafCount: header.paymentCount, path });
-    requireThat(root !== undefined && encodeHex(root) === header.paymentsRoot, "path does not lead from the payment to the payments root");
+    await checkPath(header, paymentId, receipt.sequence === undefined ? undefined : parseUint64(receipt.sequence, "sequence"), receipt);
     await network.chain.verifyHeader(header, decodeBase64(receipt.certificate));
 }
 export async function verifyInclusion(network, paymentId, receipt) {
