@@ -14,7 +14,6 @@ import (
 	"github.com/flynn/noise"
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
-	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -137,14 +136,15 @@ func (t *Transport) acceptInitiation(remote *peer, packet []byte) (response []by
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := t.negotiateVersion(remote, payload); err != nil {
+	version, err := t.negotiateVersion(remote, payload)
+	if err != nil {
 		return nil, nil, err
 	}
 	response, inbound, outbound, err := state.WriteMessage(t.newHandshakeHeader(packet[0]+1, getSessionID(packet)), t.encodeVersions())
 	if err != nil {
 		return nil, nil, err
 	}
-	accepted, err = newSession(getSessionID(packet), outbound, inbound)
+	accepted, err = newSession(getSessionID(packet), version, outbound, inbound)
 	return append(response, t.computeMAC(remote, response)...), accepted, err
 }
 
@@ -154,10 +154,11 @@ func (t *Transport) acceptResponse(remote *peer, own *initiation, packet []byte)
 	if err != nil {
 		return nil, err
 	}
-	if err := t.negotiateVersion(remote, payload); err != nil {
+	version, err := t.negotiateVersion(remote, payload)
+	if err != nil {
 		return nil, err
 	}
-	return newSession(getSessionID(own.packet), outbound, inbound)
+	return newSession(getSessionID(own.packet), version, outbound, inbound)
 }
 
 func (t *Transport) encodeVersions() []byte {
@@ -165,25 +166,18 @@ func (t *Transport) encodeVersions() []byte {
 }
 
 // negotiateVersion takes the result of remote's encodeVersions. It logs the first mismatch with each peer.
-func (t *Transport) negotiateVersion(remote *peer, payload []byte) error {
+func (t *Transport) negotiateVersion(remote *peer, payload []byte) (uint8, error) {
 	version, err := t.config.Versions.Negotiate(wire.VersionRange{Min: payload[0], Max: payload[1]})
-	if err == nil {
-		remote.version.Store(uint32(version))
-	} else if !remote.hasLoggedMismatch.Swap(true) {
+	if err != nil && !remote.hasLoggedMismatch.Swap(true) {
 		t.config.Logger.Warn("a peer has no common wire version", "peer", remote.index, "error", err)
 	}
-	return err
+	return version, err
 }
 
-// GetPeerVersion returns the wire version of the last handshake with peerID, or 0 before the first.
-func (t *Transport) GetPeerVersion(peerID protocol.ValidatorIndex) int {
-	return int(t.peers[peerID].version.Load())
-}
-
-func newSession(id uint32, outbound, inbound *noise.CipherState) (*session, error) {
+func newSession(id uint32, version uint8, outbound, inbound *noise.CipherState) (*session, error) {
 	outboundAEAD, outboundError := newAEAD(outbound)
 	inboundAEAD, inboundError := newAEAD(inbound)
-	return &session{id: id, outbound: newDirectionCipher(outboundAEAD), inbound: newDirectionCipher(inboundAEAD)},
+	return &session{id: id, version: version, outbound: newDirectionCipher(outboundAEAD), inbound: newDirectionCipher(inboundAEAD)},
 		errors.Join(outboundError, inboundError)
 }
 

@@ -164,8 +164,8 @@ func TestHandshakeForAPeerWithTheSamePublicKeyIsRejected(t *testing.T) {
 func TestHandshakeSelectsTheHighestCommonVersion(t *testing.T) {
 	first, second := createOfflineTransport(0, 2), createOfflineTransport(1, 2)
 	first.config.Versions, second.config.Versions = wire.VersionRange{Min: 9, Max: 11}, wire.VersionRange{Min: 10, Max: 12}
-	if openOfflineSessions(t, first, second); first.GetPeerVersion(1) != 11 || second.GetPeerVersion(0) != 11 {
-		t.Fatalf("the versions are %d and %d, expected 11", first.GetPeerVersion(1), second.GetPeerVersion(0))
+	if initiated, accepted := openOfflineSessions(t, first, second); initiated.version != 11 || accepted.version != 11 {
+		t.Fatalf("the versions are %d and %d, expected 11", initiated.version, accepted.version)
 	}
 	second.config.Versions.Min, second.config.Logger = 12, slog.New(slog.DiscardHandler)
 	own, _ := first.createInitiation(&first.peers[1], packetInitiation)

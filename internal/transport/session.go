@@ -38,6 +38,8 @@ func (c *directionCipher) encodeNonce(counter uint64) []byte {
 // session holds the keys of one completed handshake.
 type session struct {
 	id uint32
+	// version is the highest wire version of both peers. It selects the format of the frames, of which there is one.
+	version uint8
 
 	// Owned by the sending goroutine.
 	outbound  directionCipher
@@ -114,7 +116,6 @@ type peer struct {
 	macKeyOnce sync.Once
 	macKey     []byte
 
-	version           atomic.Uint32 // see GetPeerVersion
 	hasLoggedMismatch atomic.Bool
 
 	// isHandshakeRequested asks the handshaker for a session ahead of its eager schedule.
