@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyfile"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
 )
@@ -55,7 +56,7 @@ func newVerifier(chain *trust.Chain) *failover.Verifier {
 	count := latest.Parameters.ValidatorCount
 	return &failover.Verifier{
 		NetworkID: chain.NetworkID, Keyring: latest.Keyring,
-		Thresholds: failover.SelectThresholds(count, latest.AttestationThresholds), Cache: failover.NewSignatureCache(count),
+		Thresholds: params.SelectThresholds(count, latest.AttestationThresholds), Cache: failover.NewSignatureCache(count),
 	}
 }
 

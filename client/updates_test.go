@@ -90,8 +90,8 @@ func TestOnlyAVerifiedChangeReplacesTheOrderAndTheKeys(t *testing.T) {
 			writer.Header().Set(trust.ConfigurationHeader, "1")
 			writeJSON(writer, http.StatusOK, trust.UpdateResponse{NetworkID: f.GetID()})
 		})
-		previous, liarAndRevoked := c.getAttestorOrder(), []uint16{0, 4}
-		require.NoError(t, f.verifyAttestors(t, c, previous, liarAndRevoked))
+		previous, withRevoked := c.getAttestorOrder(), []uint16{0, 1, 4}
+		require.NoError(t, f.verifyAttestors(t, c, previous, withRevoked))
 		_, err := f.submitNextPayment(t, c)
 		require.ErrorIs(t, err, ErrUnproven)
 		require.Same(t, previous.order, c.getAttestorOrder().order)
@@ -99,8 +99,8 @@ func TestOnlyAVerifiedChangeReplacesTheOrderAndTheKeys(t *testing.T) {
 		f.members.AppendValidChange([]int{0, 1, 2, 3, 5}, time.Now())
 		require.NoError(t, f.ApplyUpdate(f.buildUpdate(0)))
 		require.NotSame(t, previous.order, c.getAttestorOrder().order)
-		require.ErrorIs(t, f.verifyAttestors(t, c, previous, liarAndRevoked), errOutdatedOrder)
-		require.ErrorContains(t, f.verifyAttestors(t, c, c.getAttestorOrder(), liarAndRevoked), "1 of 2 attestations")
+		require.ErrorIs(t, f.verifyAttestors(t, c, previous, withRevoked), errOutdatedOrder)
+		require.ErrorContains(t, f.verifyAttestors(t, c, c.getAttestorOrder(), withRevoked), "2 of 3 attestations")
 	})
 }
 
@@ -114,6 +114,16 @@ func TestLiarsAndOneRevokedKeyDoNotDeceiveAnOutdatedTerminal(t *testing.T) {
 	require.ErrorContains(t, f.verifyAttestors(t, c, attestors, faulty), "meet no threshold")
 	require.NoError(t, f.verifyAttestors(t, c, attestors, attestors.order.GetAttestors()[160-84:]))
 	require.Equal(t, params.ComputeAttestationThresholds(2000)[:4], attestors.verifier.Thresholds)
+}
+
+func TestLiarsAndOneRevokedKeyDoNotDeceiveATerminalOfASmallNetwork(t *testing.T) {
+	for _, validatorCount := range []int{2, 5, 20, 128} {
+		f := newFakeNetwork(t, validatorCount)
+		c := f.newClient(t, serveNothing)
+		attestors := c.getAttestorOrder()
+		require.ErrorContains(t, f.verifyAttestors(t, c, attestors, attestors.order.GetAttestors()[validatorCount-validatorCount/5-1:]), "meet no threshold")
+		require.NoError(t, f.verifyAttestors(t, c, attestors, attestors.order.GetAttestors()[validatorCount-validatorCount/5-2:]))
+	}
 }
 
 func TestAttestationsNeedACheckpointOfTheLastWeek(t *testing.T) {
@@ -172,7 +182,7 @@ func buildUpdateVectors(t *testing.T, f *fakeNetwork, signed *payment.Signed) ob
 		require.NoError(t, f.ApplyUpdate(update))
 	}
 	response := payment.Response{PaymentID: id, Status: payment.StatusFinal, Epoch: fakeEpoch}
-	response.Attestations = payment.EncodeAttestations(f.attestOutcome(id, payment.StatusFinal, fakeEpoch, 0, 5, 10))
+	response.Attestations = payment.EncodeAttestations(f.attestOutcome(id, payment.StatusFinal, fakeEpoch, 0, 3, 5, 10))
 	return object{
 		"time_ms": changeTime.UnixMilli(), "updates": updates, "invalid_updates": invalid, "receipts": receipts, "response": response,
 		"state": trust.Anchor{Chain: f.state.Load().Chain, ConfirmedAt: changeTime}.Encode(),

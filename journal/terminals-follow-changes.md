@@ -48,9 +48,33 @@ The checkpoint time renews them, not the time floor, which lags by the age of th
 At 2,000 validators, 400 liars and one revoked key met the threshold of 401. A request names only 160 attestors, so no honest answer needs that threshold, and the SDKs drop it.
 By exact sums, one extra key keeps the bound of 2^-64 at every tabulated size from 312 validators on.
 
-## Open
+### In a small network
 
-**KB820.** Below 310 validators, honest answers need the threshold f+1, and 310 and 311 reach only 2^-63.8. A margin needs gateways that collect f+2 attestations: 3 of 5 instead of 2.
+Below 310 validators, honest answers needed the threshold f+1, and 310 and 311 reached only 2^-63.8 (KB820). **Invariant:** at every size, f liars and one removed key meet no threshold.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Attestors name their configuration | The bad keys sign alone, and name the old one |
+| A trust period below the notice of a change | It tolerates any number of removed keys below a quorum. But a key replacement must take under 2 minutes, so each terminal would fetch a certificate a minute: 10 s at 64 kbit/s and 2,000 validators |
+| A limit on the removals in 7 days | It forbids replacing a second leaked key |
+| 2f+1, as for updates | 51 instead of 26 signatures at 128 validators, for a margin that 2,000 validators cannot have: 160 named attestors with a fifth silent give too few |
+| Other thresholds in the table | A released genesis has the old ones in its ID |
+| **One more attestation, derived from the listed thresholds** | Chosen: 3 instead of 2 at 5 validators, 6 instead of 5 at 20, and no change from 312 on. Below 10 validators the gateway asks one more attestor |
+
+That failed two fault tests of 10 validators on saturated links. The reply is 250 bytes longer, and three answers, which had been enough, now started a retry to all attestors, which lengthened the queues.
+The table has simulator runs of those tests' workloads with the seeds 1 to 8: the lowest count of final payments in 10 s of a ramp (limit 2,400), and the worst p99 on nearly full links (limit 2,000 ms).
+
+| Threshold, asked attestors, first retry | Final payments | p99 in ms |
+|---|---|---|
+| 3, 6, as before | 2,599 to 3,278 | 877 to 1,571 |
+| 4, 6, as before | 2,252 to 2,923 | 1,094 to 2,268 |
+| 4, 7, as before | 2,381 to 2,945 | 1,458 to 2,258 |
+| 4, 6, early only after one more answer | 2,356 to 3,113 | 1,123 to 1,620 |
+| 4, 7, after 1.2 s during congestion | 2,459 to 3,125 | 1,359 to 2,111 |
+| 4, 7, both | 2,388 to 3,125 | 1,160 to 1,860 |
+| **4, 6, both** | 2,639 to 3,449 | 1,123 to 1,621 |
+
+## Open
 
 **KB821.** The genesis does not expire after 400 days, because a client with only that file cannot tell an unchanged network from one whose retired keys have leaked.
 Receipts rely on the keys of their epoch for ever, also as the fallback of a submission or a wait. The remedy is a Merkle accumulator of all snapshot roots in the header, with paths from the archives. It is not built.

@@ -50,7 +50,7 @@ func newParamsCommand() *cobra.Command {
 
 func newParamsOutput(parameters params.Parameters) paramsOutput {
 	bound := parameters.ComputeBound(params.SecurityBits)
-	thresholds := params.ComputeAttestationThresholds(parameters.ValidatorCount)
+	thresholds := params.SelectThresholds(parameters.ValidatorCount, params.ComputeAttestationThresholds(parameters.ValidatorCount))
 	return paramsOutput{
 		Parameters:                parameters,
 		FailureLog2PerEpoch:       roundLog2(bound.FailureLog2),

@@ -11,11 +11,13 @@ import (
 const (
 	// MissingRetryInterval is the time without an answer after which a validator that has the outcome asks again.
 	MissingRetryInterval = 150 * time.Millisecond
-	// While answers still arrive, or before 1/earlyAnswerDivisor of the attestors have answered, the network is more
+	// While answers still arrive, or before 1/earlyAnswerDivisor of the attestors and two more have answered, the network is more
 	// likely slow than lossy, and a repeated request would slow it further. The first retry then waits for SlowRetryInterval.
 	earlyAnswerDivisor = 3
 	// SlowRetryInterval is the longest time from the outcome to the first retry.
 	SlowRetryInterval = 4 * MissingRetryInterval
+	// congestedRetryInterval replaces both during congestion, in which most missing answers are queued and a retry would lengthen the queue.
+	congestedRetryInterval = 2 * SlowRetryInterval
 	// The interval between further retries doubles maxBackoffBits times.
 	maxBackoffBits = 4
 	// maxEpochLead is how far beyond the applied checkpoint the epoch of an honest attestation can be.
@@ -118,14 +120,17 @@ func (c *Collection) getEarlyAnswerCount() int {
 	if c.referenceCount > 0 { // Faulty attestors can be over two thirds of the fastest.
 		return c.referenceCount
 	}
-	return len(c.received)/earlyAnswerDivisor + 1
+	return len(c.received)/earlyAnswerDivisor + 2
 }
 
 // isRetryDue applies once the outcome is known.
-func (c *Collection) isRetryDue(now time.Time) bool {
+func (c *Collection) isRetryDue(now time.Time, isCongested bool) bool {
 	waitTime := now.Sub(c.requestedAt)
 	if c.retryCount > 0 {
 		return waitTime >= MissingRetryInterval<<min(c.retryCount, maxBackoffBits)
+	}
+	if isCongested {
+		return waitTime >= congestedRetryInterval
 	}
 	return waitTime >= SlowRetryInterval || c.answerCount >= c.getEarlyAnswerCount() && min(waitTime, now.Sub(c.answeredAt)) >= MissingRetryInterval
 }

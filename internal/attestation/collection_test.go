@@ -21,8 +21,10 @@ func TestArrivingAnswersDeferTheFirstRetry(t *testing.T) {
 		for index := range lastAnswerTime / (20 * time.Millisecond) {
 			attested.storeAnswer(start.Add((index+1)*20*time.Millisecond), receivedOutcome{source: &signedOutcomes{}, attestor: order[index]})
 		}
-		if due := start.Add(expectedDelay); attested.isRetryDue(due.Add(-1)) || !attested.isRetryDue(due) {
-			t.Errorf("with answers until %v, the retry is not first due after %v", lastAnswerTime, expectedDelay)
+		for isCongested, expectedDelay := range map[bool]time.Duration{false: expectedDelay, true: congestedRetryInterval} {
+			if due := start.Add(expectedDelay); attested.isRetryDue(due.Add(-1), isCongested) || !attested.isRetryDue(due, isCongested) {
+				t.Errorf("with answers until %v, the retry is not first due after %v", lastAnswerTime, expectedDelay)
+			}
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
 )
@@ -23,7 +24,8 @@ type CollectorConfig struct {
 
 // Collector is a gateway's side of the exchange: it chooses attestors, asks them, and verifies their answers.
 type Collector struct {
-	config CollectorConfig
+	config     CollectorConfig
+	thresholds []params.AttestationThreshold
 	// hasForged marks the attestors that have sent an invalid signature, which fails a whole batch verification.
 	hasForged     []bool
 	verifiedRoots rootCache
@@ -68,10 +70,10 @@ func (a *Answers) retainOutcome(index int) receivedOutcome {
 
 // NewCollector returns a Collector.
 func NewCollector(config CollectorConfig) *Collector {
-	validatorCount := len(config.Members.Validators)
+	validatorCount, thresholds := len(config.Members.Validators), config.Members.SelectThresholds()
 	return &Collector{
 		config: config, hasForged: make([]bool, validatorCount), entryRequests: entryRequests{indexes: make([]uint16, validatorCount)},
-		selector: newAttestorSelector(config.Self, validatorCount, config.Members.AttestationThresholds),
+		thresholds: thresholds, selector: newAttestorSelector(config.Self, validatorCount, thresholds),
 	}
 }
 
@@ -129,14 +131,14 @@ func (c *Collector) WidenRequest(attested *Collection, candidate *lane.Payment) 
 }
 
 // RequestAfterOutcome is called in each tick once the outcome is known. It makes the first request, or a retry that is due.
-func (c *Collector) RequestAfterOutcome(now time.Time, attested *Collection, subject Subject) {
+func (c *Collector) RequestAfterOutcome(now time.Time, attested *Collection, subject Subject, isCongested bool) {
 	switch {
 	case !attested.IsRequested():
 		attested.requestedAt = now
 		c.sendFieldsRequest(subject.Payment, attested.setChoice(c.chooseAttestors(now, attested, subject, false)))
 	case !attested.sawOutcome:
 		attested.requestedAt = now
-	case attested.isRetryDue(now):
+	case attested.isRetryDue(now, isCongested):
 		attested.startRetry(now)
 		c.sendFieldsRequest(subject.Payment, attested.listMissing())
 	}

@@ -8,9 +8,9 @@
 // asks.
 //
 //	Validators  Required            A fifth known faulty  None known  Unmeasured or contested
-//	20          5                   10                    10          10
-//	64          13                  20                    20          28
-//	256         52                  72                    72          96
+//	20          6                   10                    10          10
+//	64          14                  21                    21          28
+//	256         53                  73                    73          96
 //	2,000       61 of the first 96  about 77              85          96
 //
 // The margin lets a fifth of the asked attestors miss, and grows with the share of lost answers, up to the last column.

@@ -28,7 +28,6 @@ func (c *rootCache) hasRoot(signed *protocol.SignedDigest) bool {
 
 // CompleteCollection returns attestations that meet a threshold, or nil, and the epoch to claim with them.
 func (c *Collector) CompleteCollection(attested *Collection, outcome payment.Outcome) ([]payment.Attestation, uint64) {
-	thresholds := c.config.Members.AttestationThresholds
 	if !attested.hasNewAnswer || attested.answerCount < c.selector.minRequiredCount {
 		return nil, outcome.Epoch
 	}
@@ -46,12 +45,12 @@ func (c *Collector) CompleteCollection(attested *Collection, outcome payment.Out
 		isAttested[attested.positions[index]] = source != nil && !c.hasForged[received.attestor] &&
 			source.Outcomes[received.leafIndex].Status == outcome.Status && source.Outcomes[received.leafIndex].Epoch <= maxEpoch
 	}
-	if !params.MeetsAttestationThreshold(thresholds, isAttested) {
+	if !params.MeetsAttestationThreshold(c.thresholds, isAttested) {
 		return nil, outcome.Epoch
 	}
 	// The terminal verifies every signature that it gets, so it gets no more than it needs.
 	prefixLength := sort.Search(len(isAttested), func(length int) bool {
-		return params.MeetsAttestationThreshold(thresholds, isAttested[:length])
+		return params.MeetsAttestationThreshold(c.thresholds, isAttested[:length])
 	})
 	included := make([]receivedOutcome, 0, maxRequiredCount)
 	for index, position := range attested.positions {

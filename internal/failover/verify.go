@@ -46,18 +46,6 @@ func (o *Order) GetAttestors() []protocol.ValidatorIndex {
 	return o.GetPrefix(namedCount)
 }
 
-// SelectThresholds omits the thresholds after the one for exactly the named attestors. No honest answer needs
-// them, and the faulty validators would meet that of f+1 with one revoked key (R22).
-func SelectThresholds(validatorCount int, thresholds []params.AttestationThreshold) []params.AttestationThreshold {
-	_, namedCount := params.ChooseAttestorCount(validatorCount)
-	for index, threshold := range thresholds {
-		if threshold.PrefixLength == namedCount {
-			return thresholds[:index+1]
-		}
-	}
-	return thresholds
-}
-
 // Verifier holds what a client knows about one configuration of a network.
 type Verifier struct {
 	NetworkID  payment.NetworkID

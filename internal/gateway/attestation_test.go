@@ -60,16 +60,17 @@ func TestCollectionIgnoresForgers(t *testing.T) {
 		t.Fatalf("validators %v are asked again, expected only the silent ones", asked)
 	}
 	f.sendAttestation(4, 4, final)
+	f.sendAttestation(3, 3, final)
 	reply, network := f.takeOnlyReply(), f.config.Members
-	verifier := failover.Verifier{NetworkID: network.NetworkID, Keyring: f.Keyrings[0], Thresholds: network.AttestationThresholds}
+	verifier := failover.Verifier{NetworkID: network.NetworkID, Keyring: f.Keyrings[0], Thresholds: network.SelectThresholds()}
 	err := failover.VerifyAttestations(&verifier, failover.NewOrder(append(slices.Clone(testAttestors), 1, 0)), reply.Outcome, reply.Attestations)
-	if err != nil || reply.Outcome != final || len(reply.Attestations) != network.Parameters.FaultyCount+1 {
-		t.Fatalf("the reply %+v verifies with error %v, expected f+1 valid attestations of %+v", reply, err, final)
+	if err != nil || reply.Outcome != final || len(reply.Attestations) != network.Parameters.FaultyCount+2 {
+		t.Fatalf("the reply %+v verifies with error %v, expected f+2 valid attestations of %+v", reply, err, final)
 	}
 }
 
 func TestRetryAsksTheRestOfTheOrderAndWaitsOnASlowNetwork(t *testing.T) {
-	for answerCount, expectedDelay := range map[int]time.Duration{0: attestation.SlowRetryInterval, 3: attestation.MissingRetryInterval} {
+	for answerCount, expectedDelay := range map[int]time.Duration{0: attestation.SlowRetryInterval, 4: attestation.MissingRetryInterval} {
 		f := newFixture(t)
 		spend := f.CreatePayment(1)
 		f.submitPayment(spend, testAttestors...)
@@ -103,13 +104,13 @@ func TestCollectionClaimsTheLatestHonestEpoch(t *testing.T) {
 	f.runFor(validatortest.TickInterval)
 	f.DecidePayment(0, spend)
 	f.runFor(validatortest.TickInterval)
-	for _, attestor := range testAttestors[:3] {
+	for _, attestor := range testAttestors[:4] {
 		f.sendAttestation(attestor, attestor, payment.Outcome{ID: spend.ID, Status: payment.StatusFinal, Epoch: validatortest.OpenEpoch + 1})
 	}
 	f.expectNoReply()
 	f.runFor(time.Second)
-	if reply := f.takeOnlyReply(); reply.Outcome.Epoch != validatortest.OpenEpoch+1 || len(reply.Attestations) != 3 {
-		t.Fatalf("the reply is %+v, expected 3 attestations and epoch %d", reply, validatortest.OpenEpoch+1)
+	if reply := f.takeOnlyReply(); reply.Outcome.Epoch != validatortest.OpenEpoch+1 || len(reply.Attestations) != 4 {
+		t.Fatalf("the reply is %+v, expected 4 attestations and epoch %d", reply, validatortest.OpenEpoch+1)
 	}
 }
 
@@ -125,15 +126,15 @@ func TestVerifiedRootDoesNotAdmitAnotherSignature(t *testing.T) {
 	}
 	f.runFor(validatortest.TickInterval)
 	sendGroup := func(groupIndex int, signatureMask byte) {
-		for _, attestor := range testAttestors[:3] {
+		for _, attestor := range testAttestors[:4] {
 			message := attestation.SignMessages(f.config.Members.NetworkID, f.Keyrings[attestor], groups)[groupIndex]
 			message.Signature[0] ^= signatureMask
 			f.HandleAttestations(f.Now, attestor, message.Encode())
 		}
 	}
 	sendGroup(0, 0)
-	if reply := f.takeOnlyReply(); len(reply.Attestations) != 3 {
-		t.Fatalf("the reply is %+v, expected 3 attestations", reply)
+	if reply := f.takeOnlyReply(); len(reply.Attestations) != 4 {
+		t.Fatalf("the reply is %+v, expected 4 attestations", reply)
 	}
 	sendGroup(1, 1)
 	valid := attestation.EncodeSigned(f.Members.NetworkID, f.Keyrings[testAttestors[0]], groups[1])

@@ -32,7 +32,7 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 		switch attested := waiting.attested; {
 		case attested == nil:
 		case tracked.hasOutcome():
-			g.collector.RequestAfterOutcome(now, attested, tracked.getSubject())
+			g.collector.RequestAfterOutcome(now, attested, tracked.getSubject(), g.congestion.isActive(now))
 		case !attested.IsRequested():
 			g.unasked = append(g.unasked, unaskedCollection{tracked, attested})
 			// A request can wait for later ones and share their datagrams, until two rounds remain.

@@ -28,7 +28,7 @@ func (f *fixture) expectAttestedReply(final *lane.Payment) {
 	}
 	reply := f.takeOnlyReply()
 	require.Equal(f.t, payment.StatusFinal, reply.Outcome.Status)
-	require.Len(f.t, reply.Attestations, f.config.Members.Parameters.FaultyCount+1)
+	require.Len(f.t, reply.Attestations, f.config.Members.Parameters.FaultyCount+2)
 }
 
 func TestObservationAsksAheadOfTheOutcome(t *testing.T) {
@@ -103,7 +103,7 @@ func TestOpenObservationsDoNotDelayAnother(t *testing.T) {
 		f.runFor(validatortest.TickInterval)
 		reply := f.takeOnlyReply()
 		require.EqualValues(t, 1, reply.RequestID)
-		require.Len(t, reply.Attestations, f.config.Members.Parameters.FaultyCount+1)
+		require.Len(t, reply.Attestations, f.config.Members.Parameters.FaultyCount+2)
 		f.runFor(time.Second)
 		require.Len(t, f.replies, heldCount)
 		require.Zero(t, f.CountTracked())

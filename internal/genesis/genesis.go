@@ -160,6 +160,11 @@ func appendIntegers[T int | uint64](buffer []byte, values ...T) []byte {
 	return buffer
 }
 
+// SelectThresholds returns the attestation thresholds that terminals apply (R22).
+func (g *Genesis) SelectThresholds() []params.AttestationThreshold {
+	return params.SelectThresholds(len(g.Validators), g.AttestationThresholds)
+}
+
 // Validate checks the ranges of all fields and the failure bounds of Parameters and AttestationThresholds. It checks neither NetworkID nor the validators' addresses.
 func (g *Genesis) Validate() error {
 	validatorCount := len(g.Validators)

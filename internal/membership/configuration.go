@@ -82,6 +82,11 @@ func NewGenesisConfiguration(network *genesis.Genesis) *Configuration {
 	}
 }
 
+// SelectThresholds returns the attestation thresholds that terminals apply (R22).
+func (c *Configuration) SelectThresholds() []params.AttestationThreshold {
+	return params.SelectThresholds(len(c.Validators), c.AttestationThresholds)
+}
+
 // GetPublicKeys returns the Ed25519 keys of the validators, by validator index.
 func (c *Configuration) GetPublicKeys() [][32]byte {
 	keys := make([][32]byte, len(c.Validators))

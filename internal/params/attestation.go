@@ -15,6 +15,9 @@ const (
 // attestationMarginBits covers the union over the four prefixes (2 bits) and leaves 2 bits of slack.
 const attestationMarginBits = 4
 
+// minSlackValidatorCount is the size from which that slack covers one further bad key.
+const minSlackValidatorCount = 312
+
 // partialPrefixLengths are the prefixes in which some attestations can be missing.
 var partialPrefixLengths = [...]int{80, firstAttestorCount, namedAttestorCount}
 
@@ -49,6 +52,23 @@ func ComputeAttestationThresholds(validatorCount int) []AttestationThreshold {
 	return append(thresholds, AttestationThreshold{PrefixLength: validatorCount, RequiredCount: faultyCount + 1})
 }
 
+// SelectThresholds returns the thresholds that terminals apply, given those that a configuration lists. The faulty
+// validators do not meet them with one further key, which a change that the terminal does not know can have removed (R22).
+func SelectThresholds(validatorCount int, listed []AttestationThreshold) (selected []AttestationThreshold) {
+	_, namedCount := ChooseAttestorCount(validatorCount)
+	for _, threshold := range listed {
+		isLast := threshold.PrefixLength == namedCount // No honest answer needs a later one.
+		if validatorCount < minSlackValidatorCount && threshold.RequiredCount <= validatorCount/5+1 {
+			threshold.RequiredCount = min(threshold.RequiredCount+1, validatorCount)
+			threshold.PrefixLength = max(threshold.PrefixLength, threshold.RequiredCount)
+		}
+		if selected = append(selected, threshold); isLast {
+			break
+		}
+	}
+	return selected
+}
+
 // ComputeAttestationFailureLog2 returns the base 2 logarithm of the union bound on the probability
 // that faulty validators alone meet one of thresholds: -Inf if they cannot.
 func ComputeAttestationFailureLog2(validatorCount int, thresholds []AttestationThreshold) float64 {
@@ -64,8 +84,8 @@ func ComputeAttestationFailureLog2(validatorCount int, thresholds []AttestationT
 // one that a client names, which the gateway asks if the first does not suffice.
 func ChooseAttestorCount(validatorCount int) (first, named int) {
 	faultyCount := validatorCount / 5
-	// 2f+1 validators hold f+1 honest ones; the slack covers honest validators that are slow.
-	first = min(2*faultyCount+1+max(1, faultyCount/4), firstAttestorCount, validatorCount)
+	// 2f+2 validators hold f+2 honest ones. Any more cover honest validators that are slow, and two answers can always be missing.
+	first = min(max(2*faultyCount+1+max(1, faultyCount/4), faultyCount+4), firstAttestorCount, validatorCount)
 	return first, min(3*first, namedAttestorCount, validatorCount)
 }
 

@@ -202,8 +202,26 @@ func TestAttestationThresholds(t *testing.T) {
 		for position := range isAttested {
 			isAttested[position] = position%5 != 4
 		}
-		if first > named || named > validatorCount || !MeetsAttestationThreshold(thresholds, isAttested) {
+		if first > named || named > validatorCount || !MeetsAttestationThreshold(SelectThresholds(validatorCount, thresholds), isAttested) {
 			t.Errorf("n=%d: 4/5 of %d attestors (named %d) do not meet %v", validatorCount, first, named, thresholds)
+		}
+	}
+}
+
+func TestLiarsAndOneRemovedKeyMeetNoSelectedThreshold(t *testing.T) {
+	for validatorCount := 2; validatorCount <= MaxTabulatedCount; validatorCount += 1 + validatorCount/400*7 {
+		parameters, tabulated := GetTabulated(validatorCount)
+		for _, listed := range [][]AttestationThreshold{tabulated, ComputeAttestationThresholds(validatorCount)} {
+			selected, logFailure := SelectThresholds(validatorCount, listed), logZero
+			for _, threshold := range selected {
+				logFailure = addLogs(logFailure, LogHypergeometricTail(validatorCount, parameters.FaultyCount+1, threshold.PrefixLength, threshold.RequiredCount))
+			}
+			if logFailure >= -SecurityBits*math.Ln2 {
+				t.Errorf("n=%d: f+1 keys meet %v with probability 2^%g", validatorCount, selected, logFailure/math.Ln2)
+			}
+			if last := selected[len(selected)-1]; last.RequiredCount > parameters.Quorum-parameters.FaultyCount {
+				t.Errorf("n=%d: the honest members of a quorum are fewer than %v requires", validatorCount, last)
+			}
 		}
 	}
 }

@@ -305,7 +305,8 @@ func (n *testNetwork) createPayment(wallet, amount uint64) *lane.Payment {
 }
 
 func (n *testNetwork) submitPayment(index int, spend *lane.Payment) {
-	n.replicas[index].Submit(n.now, gateway.Submission{Payment: spend, Attestors: []protocol.ValidatorIndex{0, 1, 2, 3}, Deadline: n.now.Add(time.Minute)})
+	attestors := []protocol.ValidatorIndex{0, 1, 2, 3, 4}[:min(5, max(4, n.genesis.Parameters.FaultyCount+2))]
+	n.replicas[index].Submit(n.now, gateway.Submission{Payment: spend, Attestors: attestors, Deadline: n.now.Add(time.Minute)})
 	n.drainOutput(index)
 }
 

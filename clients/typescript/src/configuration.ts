@@ -23,6 +23,8 @@ const DOMAIN = encodeText("voltra/attestation/1");
 const STATUS_BYTES = { final: 1, refused: 2, duplicate: 3 };
 const MAX_CACHED_ROOT_COUNT = 8192;
 const MAX_FORGERY_PROBABILITY = 2 ** -64;
+/** From this size on, the listed thresholds allow for one removed key. */
+const MIN_SLACK_VALIDATOR_COUNT = 312;
 
 /** Returns the probability that the faulty fifth has requiredCount of the first prefixLength positions of a random order. */
 function computeForgeryProbability(validatorCount: number, prefixLength: number, requiredCount: number): number {
@@ -39,10 +41,21 @@ function computeForgeryProbability(validatorCount: number, prefixLength: number,
   return probabilities[requiredCount]!;
 }
 
+/** Returns thresholds that the faulty validators do not meet with one removed key. params.SelectThresholds does the same. */
+function selectThresholds(validatorCount: number, listed: readonly Threshold[]): Threshold[] {
+  const namedIndex = listed.findIndex(({ prefix_length }) => prefix_length === chooseAttestorCounts(validatorCount)[1]);
+  return listed.slice(0, namedIndex < 0 ? undefined : namedIndex + 1).map((threshold) => {
+    if (validatorCount >= MIN_SLACK_VALIDATOR_COUNT || threshold.required_count > Math.floor(validatorCount / 5) + 1) return threshold;
+    const requiredCount = Math.min(threshold.required_count + 1, validatorCount);
+    return { prefix_length: Math.max(threshold.prefix_length, requiredCount), required_count: requiredCount };
+  });
+}
+
 /** The validators of consecutive epochs. */
 export class Configuration {
   readonly validatorCount: number;
   readonly #thresholds: readonly Threshold[];
+  readonly #listedThresholds: readonly Threshold[];
   readonly #quorum: number | undefined;
   readonly #importedKeys: Promise<CryptoKey>[] = [];
   /** Recent and running signature checks. One root covers many outcomes, which arrive together. */
@@ -51,14 +64,13 @@ export class Configuration {
   constructor(readonly networkId: Bytes, readonly number: number, readonly firstEpoch: number, readonly publicKeys: readonly Bytes[], { quorum, thresholds }: Rules) {
     this.validatorCount = publicKeys.length;
     this.#quorum = quorum;
-    // No honest answer needs a threshold after that for the named attestors, and the faulty validators would meet f+1 with one revoked key.
-    const namedIndex = thresholds.findIndex(({ prefix_length }) => prefix_length === chooseAttestorCounts(publicKeys.length)[1]);
-    this.#thresholds = namedIndex < 0 ? thresholds : thresholds.slice(0, namedIndex + 1);
+    this.#listedThresholds = thresholds;
+    this.#thresholds = selectThresholds(publicKeys.length, thresholds);
   }
 
   /** Throws a RangeError if the faulty validators alone could meet an attestation threshold. */
   checkThresholds(): void {
-    const probability = this.#thresholds.reduce((sum, { prefix_length, required_count }) => sum + computeForgeryProbability(this.validatorCount, prefix_length, required_count), 0);
+    const probability = this.#listedThresholds.reduce((sum, { prefix_length, required_count }) => sum + computeForgeryProbability(this.validatorCount, prefix_length, required_count), 0);
     if (probability > MAX_FORGERY_PROBABILITY) {
       throw new RangeError(`faulty validators meet attestation_thresholds with probability 2^${Math.log2(probability).toFixed(1)}, expected at most 2^-64`);
     }

@@ -13,7 +13,7 @@ const paymentId = await computePaymentId(network.id, signed);
 const behaviors = {
   honest: (id, attestors) => attestOutcome(id, "final", attestors),
   refuse: (id, attestors) => attestOutcome(id, "refused", attestors),
-  forge: (id) => attestOutcome(id, "final", [0, 1, 1, 0]),
+  forge: (id) => attestOutcome(id, "final", [0, 1, 2, 1, 0]),
   stall: () => new Promise(() => {}),
   decline: () => [422, { code: "insufficient_funds" }],
   unfunded: (id, attestors, { route }) => (route === "voids" ? attestOutcome(id, "refused", attestors) : behaviors.decline()),

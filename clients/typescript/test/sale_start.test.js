@@ -10,7 +10,7 @@ const signPayment = (fields) => payer.signPayment(network.id, { ...sale, expires
 
 /** The attestations are for epoch, whatever changes claims. */
 async function createClaim(signed, epoch, changes = {}) {
-  const [, outcome] = attestOutcome(await computePaymentId(network.id, signed), changes.status ?? "final", [0, 1, 2], epoch);
+  const [, outcome] = attestOutcome(await computePaymentId(network.id, signed), changes.status ?? "final", [0, 1, 2, 3], epoch);
   return { ...JSON.parse(formatPayment(signed)), ...outcome, ...changes };
 }
 

@@ -3,7 +3,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { decodeAttestations } from "../dist/attestation.js";
 import * as voltra from "../dist/index.js";
-import { startGateways } from "./fixture.js";
+import { attestOutcome, network as smallNetwork, startGateways } from "./fixture.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../testdata/vectors.json", import.meta.url), "utf8"));
 const { updates, invalid_updates, receipts, response, state, time_ms } = vectors.configurations;
@@ -60,6 +60,12 @@ test("attestations need a checkpoint of the last 7 days, and a changed network e
   const loadedLate = new voltra.Network(genesis);
   for (const { update } of updates) await loadedLate.applyUpdate(decodeBase64(update));
   await voltra.verifyReceipt(loadedLate, signed, receipts.at(-1), sale);
+});
+
+test("a fifth of liars and one revoked key meet no threshold of a small network", async () => {
+  const [order, claim] = [[...Array(10).keys()], { paymentId: response.payment_id, status: "final", epoch: 7 }];
+  const verifyAttestors = (validators) => smallNetwork.verifyAttestations(order, claim, decodeAttestations(new Uint8Array(decodeBase64(attestOutcome(claim.paymentId, "final", validators)[1].attestations))));
+  assert.deepEqual([await verifyAttestors([0, 1, 2]), await verifyAttestors([0, 1, 2, 3])], [false, true]);
 });
 
 test("400 liars and one revoked key meet no threshold of 2,000 validators", async () => {

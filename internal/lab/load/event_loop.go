@@ -76,7 +76,7 @@ type loopRequest struct {
 func (g *generator) startEventLoops(ctx context.Context) (loops []*eventLoop, stop func()) {
 	verifier := &failover.Verifier{
 		NetworkID: g.Genesis.NetworkID, Keyring: keyring.New([32]byte{}, g.Genesis.GetPublicKeys()),
-		Thresholds: g.Genesis.AttestationThresholds, Cache: failover.NewSignatureCache(len(g.Genesis.Validators)),
+		Thresholds: g.Genesis.SelectThresholds(), Cache: failover.NewSignatureCache(len(g.Genesis.Validators)),
 	}
 	responses := make(chan *loopRequest, maxQueuedResponses)
 	for range runtime.GOMAXPROCS(0) {

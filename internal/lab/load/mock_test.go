@@ -64,7 +64,7 @@ type mockGateway struct {
 }
 
 func newMockGateway(g *genesis.Genesis, delay time.Duration) *mockGateway {
-	gateway := &mockGateway{networkID: g.NetworkID, delay: delay, requiredCount: g.AttestationThresholds[0].RequiredCount}
+	gateway := &mockGateway{networkID: g.NetworkID, delay: delay, requiredCount: g.SelectThresholds()[0].RequiredCount}
 	for index := range g.Validators {
 		gateway.keyrings = append(gateway.keyrings, keyring.New(getMockSeed(index), nil))
 	}

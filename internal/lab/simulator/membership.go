@@ -194,7 +194,7 @@ func (s *shard) newTerminal(number int, members *membership.Configuration, rando
 		created.gateways = append(created.gateways, members.Validators[index].PeerID)
 	}
 	if members.Number > 0 {
-		created.verifier = &failover.Verifier{NetworkID: members.NetworkID, Keyring: s.newKeyring(members, 0), Thresholds: members.AttestationThresholds}
+		created.verifier = &failover.Verifier{NetworkID: members.NetworkID, Keyring: s.newKeyring(members, 0), Thresholds: members.SelectThresholds()}
 	}
 	created.policy = failover.NewTerminal(failover.Config{GatewayCount: len(created.gateways), ValidatorCount: len(members.Validators), Random: random})
 	s.terminals[number] = created

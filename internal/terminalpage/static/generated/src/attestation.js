@@ -50,7 +50,7 @@ export function encodeAttestors(validators) {
 }
 export function chooseAttestorCounts(validatorCount) {
     const faultyCount = Math.floor(validatorCount / 5);
-    const first = Math.min(2 * faultyCount + 1 + Math.max(1, faultyCount >> 2), 96, validatorCount);
+    const first = Math.min(Math.max(2 * faultyCount + 1 + Math.max(1, faultyCount >> 2), faultyCount + 4), 96, validatorCount);
     return [first, Math.min(3 * first, 160, validatorCount)];
 }
 export function drawOrder(validatorCount) {

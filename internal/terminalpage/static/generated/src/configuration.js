@@ -5,6 +5,7 @@ const DOMAIN = encodeText("voltra/attestation/1");
 const STATUS_BYTES = { final: 1, refused: 2, duplicate: 3 };
 const MAX_CACHED_ROOT_COUNT = 8192;
 const MAX_FORGERY_PROBABILITY = 2 ** -64;
+const MIN_SLACK_VALIDATOR_COUNT = 312;
 function computeForgeryProbability(validatorCount, prefixLength, requiredCount) {
     const faultyCount = Math.floor(validatorCount / 5);
     if (requiredCount > faultyCount)
@@ -19,6 +20,15 @@ function computeForgeryProbability(validatorCount, prefixLength, requiredCount) 
     }
     return probabilities[requiredCount];
 }
+function selectThresholds(validatorCount, listed) {
+    const namedIndex = listed.findIndex(({ prefix_length }) => prefix_length === chooseAttestorCounts(validatorCount)[1]);
+    return listed.slice(0, namedIndex < 0 ? undefined : namedIndex + 1).map((threshold) => {
+        if (validatorCount >= MIN_SLACK_VALIDATOR_COUNT || threshold.required_count > Math.floor(validatorCount / 5) + 1)
+            return threshold;
+        const requiredCount = Math.min(threshold.required_count + 1, validatorCount);
+        return { prefix_length: Math.max(threshold.prefix_length, requiredCount), required_count: requiredCount };
+    });
+}
 export class Configuration {
     networkId;
     number;
@@ -26,6 +36,7 @@ export class Configuration {
     publicKeys;
     validatorCount;
     #thresholds;
+    #listedThresholds;
     #quorum;
     #importedKeys = [];
     #signatureChecks = new Map();
@@ -36,11 +47,11 @@ export class Configuration {
         this.publicKeys = publicKeys;
         this.validatorCount = publicKeys.length;
         this.#quorum = quorum;
-        const namedIndex = thresholds.findIndex(({ prefix_length }) => prefix_length === chooseAttestorCounts(publicKeys.length)[1]);
-        this.#thresholds = namedIndex < 0 ? thresholds : thresholds.slice(0, namedIndex + 1);
+        this.#listedThresholds = thresholds;
+        this.#thresholds = selectThresholds(publicKeys.length, thresholds);
     }
     checkThresholds() {
-        const probability = this.#thresholds.reduce((sum, { prefix_length, required_count }) => sum + computeForgeryProbability(this.validatorCount, prefix_length, required_count), 0);
+        const probability = this.#listedThresholds.reduce((sum, { prefix_length, required_count }) => sum + computeForgeryProbability(this.validatorCount, prefix_length, required_count), 0);
         if (probability > MAX_FORGERY_PROBABILITY) {
             throw new RangeError(`faulty validators meet attestation_thresholds with probability 2^${Math.log2(probability).toFixed(1)}, expected at most 2^-64`);
         }
