@@ -1,82 +1,82 @@
 package client
 
 import (
+	"math"
 	"net/http"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
-// Both gateways are honest, and have one more earlier payment than a response holds.
-func TestEarlierPaymentBeyondTheFirstPagePaysNoSale(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		var earlier []payment.SalePayment
-		for sequence := range payment.MaxSalePayments + 1 {
-			earlier = append(earlier, f.buildSalePayment(getSalePayment(sequence, 350), fakeEpoch+2))
-		}
-		requireUnpaidNewSale(t, f.newClient(t, f.serveListedSale(earlier...), f.serveListedSale(earlier...)))
-	})
+// servePosition refuses a probe with attestations of attestedEpoch by attestors.
+func (f *fakeNetwork) servePosition(attestedEpoch, claimedEpoch uint64, attestors ...uint16) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		probe, _ := readPayment(request)
+		id := probe.ComputeID(f.GetID())
+		attestations := payment.EncodeAttestations(f.attestOutcome(id, payment.StatusRefused, attestedEpoch, attestors...))
+		writeJSON(writer, http.StatusOK, payment.Response{PaymentID: id, Status: payment.StatusRefused, Reason: payment.ReasonExpired, Epoch: claimedEpoch, Attestations: attestations})
+	}
 }
 
-// Two gateways replay one checkpoint and omit the earlier payment. The honest one answers after delay.
-func TestLyingGatewaysHideNoEarlierPaymentFromAStart(t *testing.T) {
-	for delay, maxDuration := range map[time.Duration]time.Duration{0: 0, 400 * time.Millisecond: time.Second, 3100 * time.Millisecond: DefaultTimeout} {
+// serveSaleStart is a correct gateway for the requests of BeginSale. Its applied checkpoint is the one after the newest certified one.
+func (f *fakeNetwork) serveSaleStart(writer http.ResponseWriter, request *http.Request) {
+	latest := f.getSnapshot("latest").header.Number
+	if request.Method == http.MethodPost {
+		f.servePosition(latest+1, latest+1, 0, 1, 2, 3)(writer, request)
+	} else if number, err := strconv.ParseUint(strings.Split(request.URL.Path, "/")[3], 10, 64); err == nil && number > latest {
+		writeJSON(writer, http.StatusNotFound, payment.Problem{Code: "checkpoint_not_found"})
+	} else {
+		f.serveProof(writer, request)
+	}
+}
+
+// No gateway knows the earlier payment at the start. It is in the open epoch, and attestors can name the next one for a second entry.
+func TestLaggingGatewayHidesNoEarlierPaymentFromAStart(t *testing.T) {
+	for _, epoch := range []uint64{fakeEpoch + 2, fakeEpoch + 3, fakeEpoch + 4} {
 		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-			liar := routeRequests("/v1/checkpoints/", f.getSnapshot("latest").serveProofs(0), f.serveListedSale())
-			honest, callTime := f.serveListedSale(f.buildSalePayment(getSalePayment(0, 350), fakeEpoch+2)), time.Now()
-			start := requireValue(f.newClient(t, liar, liar, routeRequests("/v1/sales/", delayRequests(delay, honest), honest)).BeginSale(t.Context(), waitedSale))
-			require.LessOrEqual(t, time.Since(callTime), maxDuration)
-			_, err := f.newClient(t, honest).WaitForPayments(t.Context(), waitedSale.WithStart(start))
+			revealing := f.serveListedSale(f.buildSalePayment(getSalePayment(0, 350), epoch))
+			start := requireValue(f.newClient(t, f.serveSaleStart, f.serveSaleStart).BeginSale(t.Context()))
+			received, err := f.newClient(t, revealing, f.serveListedSale()).WaitForPayments(t.Context(), waitedSale.WithStart(start))
+			require.Empty(t, received, "an earlier payment pays the sale")
 			require.ErrorIs(t, err, ErrNoPayment)
 		})
 	}
 }
 
-// The first gateway omits the earlier payment, and two honest ones are slow.
-func TestOneLyingGatewayHidesNoEarlierPaymentFromAStart(t *testing.T) {
+// Every checkpoint has the time of the device's clock, so that clock cannot tell which ones precede the call.
+func TestLyingGatewaysNeitherAdvanceNorDelayAStart(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		honest := delayRequests(400*time.Millisecond, f.serveListedSale(f.buildSalePayment(getSalePayment(0, 350), fakeEpoch+2)))
-		requireUnpaidNewSale(t, f.newClient(t, f.serveListedSale(), honest, honest))
+		recordedID := new(payment.NewPositionProbe(payment.Reference{})).ComputeID(f.GetID())
+		for name, liar := range map[string]http.HandlerFunc{
+			"a recorded answer": func(writer http.ResponseWriter, _ *http.Request) {
+				attestations := payment.EncodeAttestations(f.attestOutcome(recordedID, payment.StatusRefused, 1, 0, 1, 2, 3))
+				writeJSON(writer, http.StatusOK, payment.Response{PaymentID: recordedID, Status: payment.StatusRefused, Epoch: 1, Attestations: attestations})
+			},
+			"too few attestors":  f.servePosition(1, 1, 0, 1, 2),
+			"no attestors":       f.servePosition(1, 1),
+			"an earlier claim":   f.servePosition(fakeEpoch+1, 1, 0, 1, 2, 3),
+			"a far later claim":  f.servePosition(fakeEpoch+1, 1000, 0, 1, 2, 3),
+			"an overflowing one": f.servePosition(fakeEpoch+1, math.MaxUint64, 0, 1, 2, 3),
+		} {
+			lying, expected := routeRequests("/v1/outcomes", liar, f.serveSaleStart), f.getSnapshot("latest").header.Number+3
+			require.Equal(t, expected, requireValue(f.newClient(t, lying, f.serveSaleStart).BeginSale(t.Context())).Checkpoint, name)
+			_, err := f.newClient(t, lying).BeginSale(t.Context())
+			require.Error(t, err, name)
+			time.Sleep(fakeEpochDuration - time.Since(f.snapshots.startTime)%fakeEpochDuration)
+		}
 	})
 }
 
-func TestCheckpointFromBeforeTheCallReplacesNoList(t *testing.T) {
+func TestSaleBeginsOnlyAtTheCertificateOfItsCheckpoint(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		first := f.getSnapshot("latest").serveProofs(0)
-		time.Sleep(4 * time.Second)
-		second, callTime := f.getSnapshot("latest").serveProofs(0), time.Now()
-		liar := routeRequests("/v1/checkpoints/", func(writer http.ResponseWriter, request *http.Request) {
-			if time.Since(callTime) < time.Second {
-				first(writer, request)
-			} else {
-				second(writer, request)
-			}
-		}, f.serveListedSale())
-		_, err := f.newClient(t, liar, serveBadGateway).BeginSale(t.Context(), waitedSale)
-		require.ErrorContains(t, err, "no later checkpoint is certified")
+		for _, snapshot := range []*fakeSnapshot{f.getSnapshot("latest"), f.buildSnapshot(fakeEpoch+3, f.getAccount(), f.quorum-1)} {
+			_, err := f.newClient(t, routeRequests("/v1/checkpoints/", snapshot.serveProofs(0), f.serveSaleStart)).BeginSale(t.Context())
+			require.ErrorIs(t, err, ErrUnproven)
+		}
 	})
-}
-
-// The second gateway is honest, but has not learned the payment yet. The first one reveals it after the start.
-func TestLaggingGatewayHidesNoEarlierPaymentFromAStart(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB505", "an earlier payment pays the sale") {
-		return
-	}
-	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		revealing := f.serveListedSale(f.buildSalePayment(getSalePayment(0, 350), fakeEpoch+2))
-		start := requireValue(f.newClient(t, f.serveListedSale(), f.serveListedSale()).BeginSale(t.Context(), waitedSale))
-		received, _ := f.newClient(t, revealing, f.serveListedSale()).WaitForPayments(t.Context(), waitedSale.WithStart(start))
-		require.Empty(t, received, "an earlier payment pays the sale")
-	})
-}
-
-func requireUnpaidNewSale(t *testing.T, c *Client) {
-	t.Helper()
-	received, err := c.WaitForPayments(t.Context(), waitedSale.WithStart(requireValue(c.BeginSale(t.Context(), waitedSale))))
-	require.Empty(t, received, "an earlier payment pays the sale")
-	require.ErrorIs(t, err, ErrNoPayment)
 }

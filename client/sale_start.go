@@ -2,13 +2,14 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/failover"
-	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
 )
 
@@ -17,138 +18,69 @@ var ErrRepeat = errors.New("the payment does not pay this sale")
 
 // SaleStart tells the payments of one sale from earlier payments of the same request. Store it, for example as JSON, to resume the sale.
 type SaleStart struct {
-	// Checkpoint was the newest certified one. Its certificate has closed the next epoch too.
+	// Checkpoint was certified at the start. Its certificate has closed the next epoch too.
 	Checkpoint uint64 `json:"checkpoint"`
-	// EarlierKeys identifies the payments of later epochs that were final already.
-	EarlierKeys []payment.ID `json:"earlier_keys"`
 	// BeganAt is by the device's clock. It decides nothing that is verified.
 	BeganAt time.Time `json:"began_at"`
 }
 
-// BeginSale begins one sale of a request that is used repeatedly, such as a printed code. Call it before the customer pays, and pass
-// the result to Sale.WithStart. No payment after its return counts as a repeat, and no gateway can hide one from before the call.
-// It takes a few round trips if every gateway lists the recent payments, and otherwise waits about 7 s for a later checkpoint.
-func (c *Client) BeginSale(ctx context.Context, sale Sale) (SaleStart, error) {
-	if !sale.isIndexed() {
-		return SaleStart{}, errUnindexedSale
+// BeginSale begins one sale of a request that is used repeatedly, such as a printed code. Call it before the customer pays, and pass the result
+// to Sale.WithStart. Every payment that was final before the call is a repeat, and none that is submitted after its return, whatever the
+// gateways and the device's clock do. It takes up to three epochs, so call it as soon as the previous sale ends. The timeout is twice Config.Timeout.
+func (c *Client) BeginSale(ctx context.Context) (SaleStart, error) {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancelTimeout context.CancelFunc
+		ctx, cancelTimeout = context.WithTimeout(ctx, 2*c.config.Timeout)
+		defer cancelTimeout()
 	}
-	reader := saleReader{client: c, sale: sale}
-	return c.beginSale(ctx, func(ctx context.Context, gateway string, minEpoch uint64) ([]reportedPayment, error) {
-		return reader.fetchPayments(ctx, gateway, saleQuery{asksForProof: true, minEpoch: minEpoch, limit: payment.MaxSalePayments})
-	})
-}
-
-// BeginSaleFor is BeginSale for a payment that the customer has just handed over. It does not send the signature, and the reference can be zero.
-func (c *Client) BeginSaleFor(ctx context.Context, presented *payment.Payment) (SaleStart, error) {
-	return c.beginSale(ctx, func(ctx context.Context, gateway string, _ uint64) ([]reportedPayment, error) {
-		return c.fetchPaidClaim(ctx, gateway, presented)
-	})
-}
-
-// claimSource returns the earlier payments that gateway claims. It can omit those before minEpoch.
-type claimSource func(ctx context.Context, gateway string, minEpoch uint64) ([]reportedPayment, error)
-
-// beginSale needs the lists of all gateways, because any one can be the only honest one. A checkpoint from after the call replaces them.
-func (c *Client) beginSale(ctx context.Context, fetchClaims claimSource) (SaleStart, error) {
-	minTime := time.Now().Add(maxClockOffset)
-	header, err := c.fetchRecentHeader(ctx)
-	if err != nil {
-		return SaleStart{}, err
-	}
-	start, isComplete := SaleStart{Checkpoint: header.Number}, false
-	if start.EarlierKeys, isComplete = c.listSaleKeys(ctx, fetchClaims, start.getFirstEpoch()); !isComplete {
-		if start.Checkpoint, err = c.awaitCheckpointAfter(ctx, header.Number, minTime); err != nil {
-			return SaleStart{}, fmt.Errorf("a gateway has not listed all earlier payments, and no later checkpoint is certified: %w", err)
-		}
-	}
-	start.BeganAt = time.Now().UTC()
-	return start, nil
-}
-
-func (c *Client) fetchRecentHeader(ctx context.Context) (*ledger.Header, error) {
-	header, err := c.fetchHeader(ctx, nil)
-	if err == nil && !isRecent(header) {
-		age := measureAge(header.TimeMillis).Abs().Round(time.Second)
-		return nil, fmt.Errorf("the newest certified checkpoint is %v away from the clock of this device, so it cannot begin a sale%s", age, c.checks.describeClock())
-	}
-	return header, err
-}
-
-// awaitCheckpointAfter returns the number n of a checkpoint after knownNumber and minTime. No epoch above n+1 was open at minTime.
-func (c *Client) awaitCheckpointAfter(ctx context.Context, knownNumber uint64, minTime time.Time) (uint64, error) {
-	ctx, cancel := c.limitContext(ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return awaitFirstValue(queryGateways(ctx, c, func(gateway string) (uint64, error) {
-		for ; ctx.Err() == nil; sleepFor(ctx, queryHedgeDelay) {
-			response, err := fetchJSON[payment.CheckpointProof](ctx, c, gateway+"/v1/checkpoints/latest/proof?header_only=true")
-			if err != nil {
-				return 0, err
-			}
-			header, err := c.decodeHeader(response.Header)
-			if err != nil {
-				return 0, err
-			}
-			if header.Number > knownNumber && int64(header.TimeMillis) > minTime.UnixMilli() && isRecent(header) {
-				return header.Number, c.certifyHeader(ctx, gateway, header)
-			}
+	var nonce payment.Reference
+	_, _ = rand.Read(nonce[:]) // It never fails.
+	// A gateway can claim any later position, so each one must also prove its own checkpoint.
+	return awaitFirstValue(queryWithFanout(ctx, c, 1, func(gateway string) (SaleStart, error) {
+		position, err := c.fetchPosition(ctx, gateway, payment.NewPositionProbe(nonce))
+		if err != nil {
+			return SaleStart{}, err
 		}
-		return 0, context.Cause(ctx)
+		number := position + protocol.LiveEpochCount // R24
+		response, err := awaitCertified[payment.CheckpointProof](ctx, c, fmt.Sprintf("%s/v1/checkpoints/%d/proof?header_only=true", gateway, number))
+		if err != nil {
+			return SaleStart{}, err
+		}
+		header, err := c.decodeHeader(response.Header)
+		if err == nil && (header.Number != number || number < position) {
+			err = fmt.Errorf("%w: header has number %d, expected %d more than %d", ErrUnproven, header.Number, protocol.LiveEpochCount, position)
+		} else if err == nil {
+			err = c.certifyHeader(ctx, gateway, header)
+		}
+		return SaleStart{Checkpoint: number, BeganAt: time.Now().UTC()}, err
 	}))
 }
 
-// listSaleKeys returns the payments that the gateways prove within maxClockOffset, before which awaitCheckpointAfter cannot succeed.
-// isComplete tells that every gateway has answered, each with less than a full page.
-func (c *Client) listSaleKeys(ctx context.Context, fetchClaims claimSource, minEpoch uint64) (keys []payment.ID, isComplete bool) {
-	ctx, cancel := context.WithTimeout(ctx, maxClockOffset)
-	defer cancel()
-	reader, completeCount := saleReader{client: c}, 0
-	for answer := range queryWithFanout(ctx, c, maxQueryGatewayCount, func(gateway string) ([]reportedPayment, error) {
-		reported, err := fetchClaims(ctx, gateway, minEpoch)
-		for index := 0; index < len(reported) && err == nil; index++ {
-			err = reader.verifyPacedClaim(ctx, &reported[index])
+// fetchPosition returns the attested epoch of the refusal of probe.
+func (c *Client) fetchPosition(ctx context.Context, gateway string, probe payment.Payment) (uint64, error) {
+	target := fmt.Sprintf("%s/v1/outcomes?wait_ms=%d", gateway, failover.WaitSlice.Milliseconds())
+	for ; ; sleepFor(ctx, pollInterval) {
+		content, attestors, err := c.requestOutcomes(ctx, target, (&payment.Signed{Payment: probe}).AppendJSON(nil), true)
+		if err != nil {
+			return 0, err
 		}
-		return reported, err
-	}) {
-		if answer.err != nil {
+		response, err := decodeResponse(content)
+		if err != nil || c.config.TrustGateways && response.Status == payment.StatusRefused {
+			return response.Epoch, err
+		} else if len(response.Attestations) == 0 {
 			continue
 		}
-		for _, claim := range answer.value {
-			if key := c.computeSaleKey(claim.Payment); !slices.Contains(keys, key) {
-				keys = append(keys, key)
-			}
+		outcome := payment.Outcome{ID: probe.ComputeID(c.config.Network.GetID()), Status: payment.StatusRefused, Epoch: response.Epoch}
+		if err := c.verifyAttestations(ctx, attestors, Sale{}, outcome, response.Attestations); err != nil {
+			return 0, fmt.Errorf("%w: %w", ErrUnproven, err)
 		}
-		if len(answer.value) < payment.MaxSalePayments {
-			completeCount++
-		}
+		return response.Epoch, nil
 	}
-	return keys, completeCount == len(c.config.Gateways)
-}
-
-// fetchPaidClaim returns the claim of gateway that fields is paid, if it makes one. Only the attestations of that claim get a wait.
-func (c *Client) fetchPaidClaim(ctx context.Context, gateway string, fields *payment.Payment) ([]reportedPayment, error) {
-	var attestors attestorOrder
-	var response payment.Response
-	for _, wait := range []time.Duration{0, failover.WaitSlice} {
-		target := fmt.Sprintf("%s/v1/outcomes?wait_ms=%d", gateway, wait.Milliseconds())
-		content, named, err := c.requestOutcomes(ctx, target, (&payment.Signed{Payment: *fields}).AppendJSON(nil), wait > 0)
-		if attestors = named; err == nil {
-			response, err = decodeResponse(content)
-		}
-		if err != nil || !response.Status.IsPaid() {
-			return nil, err
-		}
-	}
-	result := Result{PaymentID: fields.ComputeID(c.config.Network.GetID()), Status: response.Status, Epoch: response.Epoch, Gateway: gateway}
-	return []reportedPayment{{ReceivedPayment{result, *fields}, response.Attestations, attestors}}, nil
 }
 
 func (s *SaleStart) getFirstEpoch() uint64 { return s.Checkpoint + 2 }
-
-// computeSaleKey returns the payment ID, without the fields in which the signatures of one ranged request differ.
-func (c *Client) computeSaleKey(fields payment.Payment) payment.ID {
-	fields.MinSequence, fields.Nonce, fields.Replaced = 0, 0, payment.ReplacedRequests{}
-	return fields.ComputeID(c.config.Network.GetID())
-}
 
 // selectAttestations keeps those that also prove on which side of the sale's start claimedEpoch is. Others bound it only from above.
 func (s Sale) selectAttestations(claimedEpoch uint64, attestations []payment.Attestation) []payment.Attestation {
@@ -163,9 +95,9 @@ func (s Sale) selectAttestations(claimedEpoch uint64, attestations []payment.Att
 }
 
 // checkRepeat marks result and returns ErrRepeat if its payment precedes the start of sale. Its evidence must have passed selectAttestations.
-func (c *Client) checkRepeat(ctx context.Context, sale Sale, fields *payment.Payment, result *Result) error {
+func (c *Client) checkRepeat(ctx context.Context, sale Sale, result *Result) error {
 	start := sale.start
-	if start == nil || result.Epoch >= start.getFirstEpoch() && !slices.Contains(start.EarlierKeys, c.computeSaleKey(*fields)) {
+	if start == nil || result.Epoch >= start.getFirstEpoch() {
 		return nil
 	}
 	result.IsRepeat, result.IsRepeatVerified, result.PaidAt = true, result.Evidence != EvidenceTrust, time.Time{}

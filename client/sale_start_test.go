@@ -58,14 +58,14 @@ func TestPaymentsOfOtherAmountsAreReportedAndPayNoSale(t *testing.T) {
 }
 
 func TestPaymentBeforeTheStartIsARepeatAndAResumedSaleGetsItsOwn(t *testing.T) {
-	for epoch, timeCheckpoint := range map[uint64]int{3: 2, fakeEpoch + 1: fakeEpoch, fakeEpoch + 3: fakeEpoch} {
+	for epoch, timeCheckpoint := range map[uint64]int{3: 2, fakeEpoch + 1: fakeEpoch, fakeEpoch + 4: fakeEpoch + 3} {
 		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 			signed, _ := payerKey.Sign(f.GetID(), getSalePayment(0, 350))
 			earlier, expectedTime := f.buildSalePayment(signed.Payment, epoch), f.getSnapshot(strconv.Itoa(timeCheckpoint)).header.TimeMillis
 			time.Sleep(time.Second)
 			c := f.newClient(t, routeRequests("/v1/payments", serveBadGateway, f.serveListedSale()), delayRequests(100*time.Millisecond, f.serveListedSale(earlier)))
 			var start SaleStart
-			require.NoError(t, json.Unmarshal(requireValue(json.Marshal(requireValue(c.BeginSale(t.Context(), waitedSale)))), &start))
+			require.NoError(t, json.Unmarshal(requireValue(json.Marshal(requireValue(f.newClient(t, f.serveSaleStart).BeginSale(t.Context())))), &start))
 
 			result, err := c.Submit(t.Context(), &signed, waitedSale.WithStart(start))
 			require.ErrorIs(t, err, ErrRepeat)
@@ -81,7 +81,7 @@ func TestPaymentBeforeTheStartIsARepeatAndAResumedSaleGetsItsOwn(t *testing.T) {
 
 			fields := getSalePayment(0, 350)
 			fields.Kind, fields.LastEpoch = payment.KindTransfer, 99
-			own := f.buildSalePayment(fields, fakeEpoch+2)
+			own := f.buildSalePayment(fields, fakeEpoch+5)
 			own.AgeMillis, own.Sequence = 5000, 8
 			received := requireValue(f.newClient(t, f.serveListedSale(earlier, own)).WaitForPayments(t.Context(), waitedSale.WithStart(start)))
 			require.Len(t, received, 1)
@@ -106,18 +106,8 @@ func TestNoGatewayMovesAPaymentAcrossTheStart(t *testing.T) {
 	}
 }
 
-func TestOldCheckpointBeginsNoSale(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		replay := routeRequests("/v1/checkpoints/", f.getSnapshot("latest").serveProofs(0), f.serveListedSale())
-		time.Sleep(time.Minute)
-		_, err := f.newClient(t, replay).BeginSale(t.Context(), waitedSale)
-		require.ErrorContains(t, err, "1m0s away")
-		require.EqualValues(t, fakeEpoch+30, requireValue(f.newClient(t, replay, f.serveListedSale()).BeginSale(t.Context(), waitedSale)).Checkpoint)
-	})
-}
-
 // A gateway replays a checkpoint that formed an hour ago, while the validators' clocks were a day ahead. The second gateway is honest.
-func TestCheckpointOfAClockFaultBeginsNoLaterSale(t *testing.T) {
+func TestCheckpointOfAClockFaultIsNotRecent(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		replayed := f.getSnapshot("latest")
 		replayed.header.UpgradeNumber, replayed.header.TimeFloorMillis = 1, replayed.header.TimeMillis
@@ -125,12 +115,11 @@ func TestCheckpointOfAClockFaultBeginsNoLaterSale(t *testing.T) {
 		replayed.certificate = f.buildCertificate(&replayed.header, f.quorum)
 		replay := routeRequests("/v1/checkpoints/", replayed.serveProofs(0), f.serveListedSale())
 		time.Sleep(time.Hour)
-		_, err := f.newClient(t, replay).BeginSale(t.Context(), waitedSale)
-		require.ErrorContains(t, err, "23h0m0s away")
+		require.False(t, isRecent(&replayed.header))
 		for _, delay := range []time.Duration{0, 23 * time.Hour} { // After the second delay, the replayed time equals the real time.
 			time.Sleep(delay)
 			c := f.newClient(t, replay, f.serveListedSale())
-			require.Greater(t, requireValue(c.BeginSale(t.Context(), waitedSale)).Checkpoint, replayed.header.Number, "the sale begins at the replayed checkpoint")
+			require.Greater(t, requireValue(c.GetLatestCheckpoint(t.Context())).Number, replayed.header.Number)
 		}
 	})
 }
@@ -148,9 +137,10 @@ func TestLateWaitMarksAnUnverifiedRepeat(t *testing.T) {
 func TestPresentedPaymentWithoutAReferencePaysOneSale(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		fare, _ := payerKey.Sign(f.GetID(), payment.Payment{Payee: shop, Amount: 200, ExpiresAt: 4e9})
-		c := f.newClient(t, routeRequests("/v1/checkpoints/", f.buildSnapshot(fakeEpoch-3, f.getAccount(), f.quorum).serveProofs(0), f.serveHonestly))
-		for _, expected := range []error{nil, ErrRepeat} {
-			_, err := c.Submit(t.Context(), &fare, ExpectRequest(fare.GetRequest()).WithStart(requireValue(c.BeginSaleFor(t.Context(), &fare.Payment))))
+		firstStart := SaleStart{Checkpoint: fakeEpoch - 2}
+		secondStart := requireValue(f.newClient(t, f.serveSaleStart).BeginSale(t.Context()))
+		for start, expected := range map[SaleStart]error{firstStart: nil, secondStart: ErrRepeat} {
+			_, err := f.newClient(t, f.serveHonestly).Submit(t.Context(), &fare, ExpectRequest(fare.GetRequest()).WithStart(start))
 			require.ErrorIs(t, err, expected)
 		}
 	})

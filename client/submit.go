@@ -115,7 +115,7 @@ func (s *submission) runUntilOutcome(ctx context.Context, expected Sale) (Result
 	s.sale = expected
 	result, err := s.awaitOutcome(ctx)
 	if err == nil {
-		err = s.client.checkRepeat(ctx, expected, &s.signed.Payment, &result)
+		err = s.client.checkRepeat(ctx, expected, &result)
 	}
 	return result, err
 }

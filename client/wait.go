@@ -232,7 +232,7 @@ func (w *saleWait) askGateway(ctx context.Context, gateway int, delay time.Durat
 		if err := w.verifyPacedClaim(requestContext, &claim); err != nil {
 			return false, err
 		}
-		paysSale := w.client.checkRepeat(requestContext, w.sale, &claim.Payment, &claim.Result) == nil && claim.Payment.Amount == w.sale.amount
+		paysSale := w.client.checkRepeat(requestContext, w.sale, &claim.Result) == nil && claim.Payment.Amount == w.sale.amount
 		if err := w.addPayment(gateway, &claim.ReceivedPayment, paysSale); err != nil {
 			return false, err
 		} else if paysSale {

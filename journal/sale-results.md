@@ -74,8 +74,25 @@ A start is not the default, because a late wait and a repeated submission are do
 
 The cost is the 3 s of clock tolerance and one to two epochs for each sale, while any listed gateway is down or lies.
 
-**What remains (KB505).** A till whose clock is d behind cannot tell the network from its recording of d ago, so the checkpoint can precede the call by d - 3 s. No rule closes that without an honest answer.
-An honest list lacks a payment that its gateway has not indexed. Only the wait in every sale would close that, and a reference for each sale does so at no cost.
+That left KB505. A till whose clock is d behind cannot tell the network from its recording of d ago, and an honest list lacks a payment that its gateway has not indexed.
+
+## A start with a nonce
+
+**Invariant (R24).** Every payment that was final before the call is a repeat, whatever the gateways and the till's clock do.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| The till stores accepted IDs | A second or replaced device starts empty |
+| Attestors sign their position with a nonce | Wrong, although it was the proposal: an attestation has only one honest signer, and the adversary picks one that lags |
+| A quorum signs it | 1,200 signatures for each sale at 2,000 validators, from a new kind of collection |
+| An attestor waits until a certified proposal holds a report that it signed after the probe | No read poll, but about one more epoch |
+| **An attestor first gets the evidence of a current read** | Chosen. The probe is an expired payment that nobody can sign, so no route, message or verifier is new |
+
+The first draft began the sale at header A+1. But an earlier payment can have a second entry in the next epoch, which an honest attestor can decide first. So one epoch stays between them, which the lists had overlooked too.
+A gateway takes no attestation of a probe beyond its own checkpoint. With the tolerance of other refusals, one liar would add four epochs to each start.
+
+The lists, `EarlierKeys`, `BeginSaleFor` and the clock check are deleted. The cost is that every start takes two to three epochs, where it took a few round trips with honest gateways. A till hides that by beginning each sale when the previous one ends.
+The four tests of the lists and the one of an old checkpoint became `TestLyingGatewaysNeitherAdvanceNorDelayAStart` and `TestSaleBeginsOnlyAtTheCertificateOfItsCheckpoint`.
 
 ## Replaced tests
 

@@ -49,8 +49,7 @@ func newPaymentSubmitCommand() *cobra.Command {
 				return err
 			}
 			return flags.runPaymentSession(command, arguments[0], func(session clientSession, signed payment.Signed) error {
-				fetchStart := func() (client.SaleStart, error) { return session.BeginSaleFor(session.ctx, &signed.Payment) }
-				if expected, err = saleStart.beginSale(command, expected, fetchStart); err != nil {
+				if expected, err = saleStart.beginSale(command, session, expected); err != nil {
 					return err
 				}
 				start := time.Now()

@@ -56,8 +56,7 @@ func newPaymentWaitCommand() *cobra.Command {
 			printer := waitPrinter{command: command, startTime: time.Now()}
 			flags.onUnmatched = printer.printUnmatched
 			return flags.runSession(command, func(session clientSession) error {
-				sale := client.ExpectRequest(request)
-				sale, err := start.beginSale(command, sale, func() (client.SaleStart, error) { return session.BeginSale(session.ctx, sale) })
+				sale, err := start.beginSale(command, session, client.ExpectRequest(request))
 				if err != nil {
 					return err
 				}

@@ -74,16 +74,16 @@ func TestPrintedRequestSellsOnceForEachPayment(t *testing.T) {
 		return runVoltra(t, append([]string{"payment", "wait", sale.GetRequest().FormatURI(), "--timeout", timeout}, arguments...)...)
 	}
 	body, firstID, _ := f.finalizePayment(1, 0, sale)
-	waitUntil(t, "the second sale shows the first payment as a repeat", func() bool {
-		result := waitForSale("1s")
-		require.NotZero(t, result.exitCode, "%+v", result)
-		return strings.Contains(result.stderr, `"repeat_verified":true,"paid_at"`)
-	})
 	paymentPath := filepath.Join(t.TempDir(), "payment.json")
 	require.NoError(t, os.WriteFile(paymentPath, body, 0o600))
 	submitted := runVoltra(t, append([]string{"payment", "submit", paymentPath, "--timeout", "1m"}, arguments...)...)
 	require.Equal(t, cli.ExitVerificationFailed, submitted.exitCode, "%+v", submitted)
 	require.Contains(t, submitted.stderr, "before this sale began")
+	waitUntil(t, "the second sale shows the first payment as a repeat", func() bool {
+		result := waitForSale("1s")
+		require.NotZero(t, result.exitCode, "%+v", result)
+		return strings.Contains(result.stderr, `"repeat_verified":true,"paid_at"`)
+	})
 
 	sale.Sequence++
 	_, secondID, _ := f.finalizePayment(1, 0, sale)

@@ -20,12 +20,12 @@ type saleStartFlags struct {
 }
 
 func (f *saleStartFlags) addFlags(command *cobra.Command) {
-	command.Flags().BoolVar(&f.isNew, "new-sale", false, "begin a sale now, which no earlier payment of the same request pays")
+	command.Flags().BoolVar(&f.isNew, "new-sale", false, "first begin a sale, in about 5 s, which no earlier payment of the same request pays")
 	command.Flags().StringVar(&f.path, "sale-file", "", "like --new-sale, and store the start in this file; if it exists, resume that sale")
 }
 
 // beginSale returns sale with the start that the flags select, if any.
-func (f *saleStartFlags) beginSale(command *cobra.Command, sale client.Sale, fetchStart func() (client.SaleStart, error)) (client.Sale, error) {
+func (f *saleStartFlags) beginSale(command *cobra.Command, session clientSession, sale client.Sale) (client.Sale, error) {
 	var start client.SaleStart
 	switch {
 	case f.isNew && f.path != "":
@@ -44,7 +44,7 @@ func (f *saleStartFlags) beginSale(command *cobra.Command, sale client.Sale, fet
 	case !f.isNew:
 		return sale, nil
 	}
-	start, err := fetchStart()
+	start, err := session.BeginSale(session.ctx)
 	if err == nil && f.path != "" {
 		err = writeJSONFile(f.path, start)
 	}

@@ -55,6 +55,8 @@ type Config struct {
 	IsSettled func(candidate *lane.Payment) bool
 	// FindPayment returns the payment of a live entry, or nil.
 	FindPayment func(epoch uint64, laneIndex, height, index int) *lane.Payment
+	// HoldsFinalEntries reports whether this validator provably holds every entry that was final anywhere at a time. If not, it requests that proof.
+	HoldsFinalEntries func(at time.Time) bool
 }
 
 // Attestor signs the outcomes that gateways ask for.
@@ -70,6 +72,9 @@ type Attestor struct {
 	nextExpiry   time.Time
 	lateAnswerAt time.Time
 	missing      []missingEntry
+	// probes is in order of arrival, and probeBudget counts it.
+	probes      []positionProbe
+	probeBudget *peerbudget.Budget
 	// due holds the unsent outcomes. dueGateways lists their gateways, and dueCounts counts them by gateway.
 	due         []dueOutcome
 	dueGateways []protocol.ValidatorIndex
@@ -108,6 +113,7 @@ func NewAttestor(config Config) *Attestor {
 		config: config, dueCounts: make([]int32, validatorCount),
 		watches:        peerbudget.New(peerbudget.Limits{Reserved: guaranteedWatches, Shared: maxSharedWatches}),
 		settledWatches: peerbudget.New(peerbudget.Limits{Reserved: guaranteedWatches}),
+		probeBudget:    peerbudget.New(peerbudget.Limits{Reserved: maxProbesPerGateway}),
 		entries:        peerbudget.New(getEntryLimits(validatorCount)),
 		missingEntries: peerbudget.New(peerbudget.Limits{Reserved: max(minGuaranteedEntries, maxSharedEntries/validatorCount), Shared: maxSharedEntries}),
 	}
@@ -131,6 +137,10 @@ func (a *Attestor) HandleRequest(now time.Time, from protocol.ValidatorIndex, me
 		return
 	}
 	watched := lane.NewPayment(a.config.Members.NetworkID, &payment.Signed{Payment: fields})
+	if watched.IsPositionProbe() {
+		a.queueProbe(now, from, watched.ID)
+		return
+	}
 	existing := a.config.Watcher.FindWatch(&watched, func(watch *finality.Watch) bool {
 		other, isRequest := watch.Listener.(*attestorRequest)
 		return isRequest && other.gateway == from && watch.Payment.ID == watched.ID
@@ -223,6 +233,7 @@ func (a *Attestor) Tick(now time.Time) {
 		a.expireWatches(now)
 	}
 	a.watchMissingEntries(now)
+	a.answerProbes(now)
 	a.SendOutcomes()
 }
 

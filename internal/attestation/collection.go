@@ -35,11 +35,12 @@ type Collection struct {
 	// answeredAt is the time of the latest answer.
 	answeredAt time.Time
 	// requestedAt is zero until the attestors are asked. The outcome and each retry renew it.
-	requestedAt  time.Time
-	isAskedAhead bool
-	sawOutcome   bool
-	retryCount   int
-	hasNewAnswer bool
+	requestedAt     time.Time
+	isAskedAhead    bool
+	sawOutcome      bool
+	retryCount      int
+	hasNewAnswer    bool
+	isPositionProbe bool
 	// namedEntry is zero unless the attestors have only the name of an entry.
 	namedEntry EntryLocation
 }

@@ -142,7 +142,7 @@ func (c *Collector) RequestAfterOutcome(now time.Time, attested *Collection, sub
 		attested.startRetry(now)
 		c.sendFieldsRequest(subject.Payment, attested.listMissing())
 	}
-	attested.sawOutcome = true
+	attested.sawOutcome, attested.isPositionProbe = true, subject.Payment.IsPositionProbe()
 }
 
 // RecordCompletion adapts the number of asked attestors to whether a complete collection has needed a retry.

@@ -35,7 +35,9 @@ func (c *Collector) CompleteCollection(attested *Collection, outcome payment.Out
 	// Honest validators can name a later epoch. Such attestations count only if the others do not suffice,
 	// so that liars cannot raise the claimed epoch of an ordinary payment.
 	maxEpoch := outcome.Epoch
-	if attested.retryCount > 0 || outcome.Status == payment.StatusRefused {
+	if attested.isPositionProbe { // Each further epoch would delay the sale.
+		maxEpoch = c.config.GetHeader().Number
+	} else if attested.retryCount > 0 || outcome.Status == payment.StatusRefused {
 		maxEpoch = c.config.GetHeader().Number + maxEpochLead
 	}
 	var storage [256]bool

@@ -125,6 +125,19 @@ func (m *Monitor) IsAccountCurrent(requestedAt time.Time, address payment.Addres
 	return false
 }
 
+// HoldsFinalEntries reports whether this validator holds every entry that was final anywhere at a past time, which is then in no later epoch than its open one.
+// If it returns false, it can start a poll, whose result the next ticks have.
+func (m *Monitor) HoldsFinalEntries(at time.Time) bool {
+	if m.config.Voter.GetProvenTime() >= at.Sub(m.contact.origin) && !m.env.GetPermissions().NeedsApprovals {
+		return true
+	}
+	if !m.config.Members.Parameters.IsSampleComplete() {
+		m.AdvanceReadPoll(m.env.GetTime(), false)
+	}
+	m.env.RequestTicks(m.env.GetTime())
+	return false
+}
+
 func (m *Monitor) isAccountUncertain(required time.Duration, address payment.Address) bool {
 	state := &m.freshness
 	if state.uncertain == nil || state.uncertainLimit < required {

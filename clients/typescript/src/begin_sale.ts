@@ -1,52 +1,43 @@
-import { type CheckpointReader, isRecent } from "./checkpoint.js";
-import { fetchJson, sanitizeCode } from "./http.js";
-import { type Payment, computePaymentId, formatPayment } from "./payment.js";
-import { type SaleStart, computeSaleKey, getFirstEpoch } from "./sale_start.js";
+// Begins a sale after a position that validators attest with a nonce (R24). client/sale_start.go does the same.
+import { encodeAddress } from "./address.js";
+import { encodeText } from "./bytes.js";
+import { type CheckpointReader, POLL_INTERVAL_MILLIS, awaitCertified } from "./checkpoint.js";
+import { decodeHeader } from "./header.js";
+import { fetchJson, sanitizeCode, waitMillis } from "./http.js";
+import { type Payment, computePaymentId, createReference, formatPayment } from "./payment.js";
+import { requireThat } from "./reader.js";
+import type { SaleStart } from "./sale_start.js";
 import type { SubmissionContext } from "./submission.js";
 import { ZERO_SIGNATURE } from "./void.js";
-import { type ClaimVerifier, type ReportedPayment, MAX_SALE_PAYMENTS, SLICE_MILLIS } from "./wait_request.js";
+import { SLICE_MILLIS } from "./wait_request.js";
 
-/** The tolerance of the device's clock. It also limits the wait for lists, because no checkpoint can replace them earlier. */
-const MAX_CLOCK_OFFSET_MILLIS = 3000;
+/** Nobody has the private key of this text. */
+const PROBE_PAYER = encodeAddress(encodeText("voltra/position-probe/1/no-payer"));
+const LIVE_EPOCH_COUNT = 2;
 
-/** Returns the earlier payments that gateway claims. It can omit those before minEpoch. */
-export type ClaimSource = (gateway: string, minEpoch: number, signal: AbortSignal) => Promise<ReportedPayment[]>;
-
-/** Returns the claim of gateway that payment is paid, if it makes one. Only the attestations of that claim get a wait. */
-export async function fetchPaidClaim(context: SubmissionContext, gateway: string, payment: Payment, signal: AbortSignal): Promise<ReportedPayment[]> {
-  const paymentId = await computePaymentId(context.network.id, payment);
-  const body = formatPayment({ ...payment, signature: ZERO_SIGNATURE });
-  const fetchClaim = async (waitMillis: number): Promise<ReportedPayment[]> => {
-    const response = await context.attestors.requestOutcomes(gateway, waitMillis > 0, signal, (suffix) => fetchJson(`${gateway}/v1/outcomes?wait_ms=${waitMillis}${suffix}`, signal, body));
-    const { status, epoch, attestations = "", code } = response.body;
-    if (response.status !== 200 && response.status !== 202) throw new Error(`HTTP ${response.status} ${sanitizeCode(code)}`);
-    if (status !== "final" && status !== "duplicate") return [];
-    return [{ paymentId, status, epoch: Number(epoch), gateway, isVerified: false, isRepeat: true, isRepeatVerified: false, payment, attestations: { text: `${attestations}`, order: response.order } }];
-  };
-  return (await fetchClaim(0)).length === 0 ? [] : fetchClaim(SLICE_MILLIS);
+/** Returns the attested epoch of the refusal of probe. */
+async function fetchPosition({ network, attestors }: SubmissionContext, gateway: string, probe: Payment, signal: AbortSignal): Promise<number> {
+  const [paymentId, request] = [await computePaymentId(network.id, probe), formatPayment({ ...probe, signature: ZERO_SIGNATURE })];
+  for (; ; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
+    const { status, body, order } = await attestors.requestOutcomes(gateway, true, signal, (suffix) => fetchJson(`${gateway}/v1/outcomes?wait_ms=${SLICE_MILLIS}${suffix}`, signal, request));
+    if (status !== 200 && status !== 202) throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
+    if (body.status !== "refused") continue;
+    const epoch = Number(body.epoch ?? 0);
+    requireThat(Number.isSafeInteger(epoch), "epoch is not an integer");
+    if (await attestors.verifyClaim({ paymentId, status: "refused", epoch }, { text: `${body.attestations ?? ""}`, order }, undefined, signal)) return epoch;
+    requireThat(!body.attestations, "the attestations do not prove the position");
+  }
 }
 
-/** Returns the newest certified checkpoint, and the later payments that all gateways list. Without a list of each, it waits for a checkpoint from after the call. */
-export async function beginSale(createReader: () => CheckpointReader, verifier: ClaimVerifier, fetchClaims: ClaimSource): Promise<SaleStart> {
-  const [reader, minTimeMillis] = [createReader(), Date.now() + MAX_CLOCK_OFFSET_MILLIS];
-  const header = await reader.getHeader();
-  if (!isRecent(header)) {
-    throw new Error(`the newest certified checkpoint is ${Math.round(Math.abs(Date.now() - header.timeMillis) / 1000)} s away from the clock of this device, so it cannot begin a sale`);
-  }
-  const start: SaleStart = { checkpoint: header.checkpoint.number, earlierKeys: [], beganAtMillis: Date.now() };
-  const earlierKeys = new Set<string>();
-  const isComplete = await reader.checkAllGateways(MAX_CLOCK_OFFSET_MILLIS, async (gateway, signal) => {
-    const claims = await fetchClaims(gateway, getFirstEpoch(start), signal);
-    for (const { attestations, ...claim } of claims) {
-      await verifier.verifyPacedClaim(claim, attestations, signal);
-      earlierKeys.add(await computeSaleKey(reader.roots.network.id, claim.payment));
-    }
-    return claims.length < MAX_SALE_PAYMENTS;
+/** A gateway can claim any later position, so each one must also prove its own checkpoint. */
+export function beginSale(context: SubmissionContext, reader: CheckpointReader): Promise<SaleStart> {
+  const probe = { payer: PROBE_PAYER, sequence: 0n, payee: PROBE_PAYER, amount: 1n, expiresAt: 0, reference: createReference() };
+  return reader.queryGateways(async (gateway, signal) => {
+    const checkpoint = (await fetchPosition(context, gateway, probe, signal)) + LIVE_EPOCH_COUNT;
+    const body = await awaitCertified(`${gateway}/v1/checkpoints/${checkpoint}/proof?header_only=true`, signal);
+    const header = await decodeHeader(context.network, `${body.header}`);
+    requireThat(header.checkpoint.number === checkpoint, `header has the number ${header.checkpoint.number}, expected ${checkpoint}`);
+    await reader.certifyHeader(gateway, header, signal);
+    return { value: { checkpoint, beganAtMillis: Date.now() }, rank: Infinity };
   });
-  if (!isComplete) {
-    start.checkpoint = await createReader().awaitCheckpointAfter(start.checkpoint, minTimeMillis).catch((cause) => {
-      throw new Error(`a gateway has not listed all earlier payments, and no later checkpoint is certified: ${cause.message}`, { cause });
-    });
-  }
-  return { ...start, earlierKeys: [...earlierKeys], beganAtMillis: Date.now() };
 }

@@ -11,7 +11,6 @@ import type { Updater } from "./updates.js";
 const MAX_CHECKPOINT_AGE_MILLIS = 13_000;
 const MAX_FALLBACK_MILLIS = 5000;
 const MAX_CACHED_ROOT_COUNT = 1024;
-const MAX_QUERY_GATEWAY_COUNT = 16;
 export const POLL_INTERVAL_MILLIS = 250;
 
 /** The snapshot roots whose certificates a client has verified or is fetching. */
@@ -87,28 +86,6 @@ export class CheckpointReader {
       requireThat(number === undefined || header.checkpoint.number === number, `header has the number ${header.checkpoint.number}, expected ${number}`);
       await this.certifyHeader(gateway, header, signal);
       return { value: header, rank: number === undefined ? rankHeader(header) : Infinity, isRecent: isRecent(header) };
-    });
-  }
-
-  /** Reports whether checkGateway returns true for every gateway within maxMillis. It asks at most MAX_QUERY_GATEWAY_COUNT. */
-  checkAllGateways(maxMillis: number, checkGateway: (gateway: string, signal: AbortSignal) => Promise<boolean>): Promise<boolean> {
-    return runWithTimeout(Math.min(maxMillis, this.#getRemainingMillis()), this.signal, async (signal) => {
-      const results = await Promise.all(this.gateways.slice(0, MAX_QUERY_GATEWAY_COUNT).map((gateway) => checkGateway(gateway, signal).catch(() => false)));
-      return results.filter(Boolean).length === this.gateways.length;
-    });
-  }
-
-  /** Returns the number n of a checkpoint after knownNumber and minTimeMillis. No epoch above n+1 was open at that time. */
-  awaitCheckpointAfter(knownNumber: number, minTimeMillis: number): Promise<number> {
-    return this.queryGateways(async (gateway, signal) => {
-      for (; ; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
-        const body = await fetchBody(`${gateway}/v1/checkpoints/latest/proof?header_only=true`, signal);
-        const header = await decodeHeader(this.roots.network, `${body.header}`);
-        if (header.checkpoint.number > knownNumber && header.timeMillis > minTimeMillis && isRecent(header)) {
-          await this.certifyHeader(gateway, header, signal);
-          return { value: header.checkpoint.number, rank: Infinity };
-        }
-      }
     });
   }
 

@@ -1,7 +1,7 @@
 import { type Account, queryAccount, queryCertifiedAccount, queryUnverifiedAccount } from "./account.js";
 import { decodeAddress, encodeAddress } from "./address.js";
 import { Attestors } from "./attestors.js";
-import { type ClaimSource, beginSale, fetchPaidClaim } from "./begin_sale.js";
+import { beginSale } from "./begin_sale.js";
 import { type Bytes, decodeHex, encodeHex } from "./bytes.js";
 import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
 import { OutcomeUnknownError } from "./errors.js";
@@ -10,7 +10,7 @@ import { ArchiveReader, MAX_HISTORY_COUNT, followHistory } from "./history.js";
 import type { History } from "./history_proof.js";
 import { runWithTimeout } from "./http.js";
 import type { Network } from "./network.js";
-import { type Payment, type Sale, type SignedPayment, checkSale, computePaymentId } from "./payment.js";
+import { type Sale, type SignedPayment, checkSale, computePaymentId } from "./payment.js";
 import { LinkMeter, MAX_SMALL_VALIDATOR_COUNT } from "./slow_link.js";
 import { NetworkCheck, queryReceipt } from "./query.js";
 import { MAX_LIFETIME_EPOCHS, MAX_RANGED_LIFETIME_SECONDS, computeLastEpoch } from "./ranged.js";
@@ -103,19 +103,12 @@ export class Client {
     return { ...previous, expiresAt: Math.floor(Date.now() / 1000 + lifetimeSeconds) + 1, ...(payable && { lastEpoch: computeLastEpoch(number, lifetimeSeconds) }) };
   }
 
-  /** Begins one sale of a request that is used repeatedly, such as a printed code. Call it before the customer pays, and pass the result as the option start. */
-  async beginSale(sale: Sale, options: WaitOptions = {}): Promise<SaleStart> {
-    const reader = new SaleReader(this.#context, sale);
-    return this.#beginSale(options, (gateway, minEpoch, signal) => reader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, minEpoch }, signal));
-  }
-
-  /** Is beginSale for a payment that the customer has just handed over. It does not send the signature, and the reference can be zero. */
-  async beginSaleFor(presented: Payment, options: WaitOptions = {}): Promise<SaleStart> {
-    return this.#beginSale(options, (gateway, _, signal) => fetchPaidClaim(this.#context, gateway, presented, signal));
-  }
-
-  #beginSale(options: WaitOptions, fetchClaims: ClaimSource): Promise<SaleStart> {
-    return beginSale(() => this.#createReader(options), new ClaimVerifier(this.#context, this.#waitHistory.proofQueues), fetchClaims);
+  /**
+   * Begins one sale of a request that is used repeatedly, such as a printed code. Call it before the customer pays, and pass the result as the option start.
+   * It takes up to three epochs, so call it as soon as the previous sale ends. The default timeout is twice that of other calls.
+   */
+  async beginSale(options: WaitOptions = {}): Promise<SaleStart> {
+    return beginSale(this.#context, this.#createReader({ ...options, timeoutMillis: options.timeoutMillis ?? 2 * DEFAULT_TIMEOUT_MILLIS }));
   }
 
   /**

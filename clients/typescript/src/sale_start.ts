@@ -1,15 +1,12 @@
 // Tells the payments of one sale from earlier payments of the same request. client/sale_start.go does the same.
 import type { Attestation } from "./attestation.js";
 import { CheckpointReader } from "./checkpoint.js";
-import { type Payment, computePaymentId } from "./payment.js";
 import type { Result, SubmissionContext } from "./submission.js";
 
 /** The result of Client.beginSale. Store it, for example as JSON, to resume the sale. */
 export interface SaleStart {
-  /** The newest certified checkpoint at the start. Its certificate has closed the next epoch too. */
+  /** It was certified at the start. Its certificate has closed the next epoch too. */
   checkpoint: number;
-  /** The payments of later epochs that were final already. */
-  earlierKeys: string[];
   /** By the device's clock. It decides nothing that is verified. */
   beganAtMillis: number;
 }
@@ -18,16 +15,11 @@ export interface SaleStart {
 const TIME_TIMEOUT_MILLIS = 3000;
 
 export function checkStart(start: SaleStart | undefined): void {
-  if (start !== undefined && !(Number.isSafeInteger(start?.checkpoint) && Array.isArray(start.earlierKeys))) throw new RangeError("start must be a result of beginSale");
+  if (start !== undefined && !Number.isSafeInteger(start?.checkpoint)) throw new RangeError("start must be a result of beginSale");
 }
 
 export function getFirstEpoch(start: SaleStart): number {
   return start.checkpoint + 2;
-}
-
-/** Returns the payment ID, without the fields in which the signatures of one ranged request differ. */
-export function computeSaleKey(networkId: string, payment: Payment): Promise<string> {
-  return computePaymentId(networkId, payment.ranged ? { ...payment, sequence: 0n, ranged: { ...payment.ranged, nonce: 0, replaces: "" } } : payment);
 }
 
 /** Attestations bound an epoch only from above. The selected ones also prove on which side of start it is. */
@@ -43,9 +35,9 @@ export function findClaimedRepeat(ageMillis: unknown, sinceMillis: number): numb
   return paidAtMillis < sinceMillis - 1 ? paidAtMillis : undefined;
 }
 
-/** Returns result as a verified repeat if payment precedes start. The evidence of result must have passed selectAttestations. */
-export async function findRepeat<T extends Result>({ network, roots, ranking }: SubmissionContext, start: SaleStart | undefined, payment: Payment, result: T, signal?: AbortSignal): Promise<T | undefined> {
-  if (!start || (result.epoch >= getFirstEpoch(start) && !start.earlierKeys.includes(await computeSaleKey(network.id, payment)))) return undefined;
+/** Returns result as a verified repeat if its payment precedes start. The evidence of result must have passed selectAttestations. */
+export async function findRepeat<T extends Result>({ roots, ranking }: SubmissionContext, start: SaleStart | undefined, result: T, signal?: AbortSignal): Promise<T | undefined> {
+  if (!start || result.epoch >= getFirstEpoch(start)) return undefined;
   const reader = new CheckpointReader(roots, ranking.gateways, TIME_TIMEOUT_MILLIS, signal);
   // An epoch is open until the checkpoint before it is applied.
   const header = await reader.getHeader(Math.max(Math.min(result.epoch - 1, start.checkpoint), 0)).catch(() => undefined);

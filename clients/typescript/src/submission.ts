@@ -123,7 +123,7 @@ export class Submission {
       // With a start, the duplicate of a later payment is this sale's own.
       const isCertainRepeat = isDuplicate && !this.options.start;
       const result = { ...fields, status, isVerified, isRepeat: isCertainRepeat || fields.paidAtMillis !== undefined, isRepeatVerified: isCertainRepeat && isVerified };
-      const repeat = await findRepeat(this.context, this.options.start, this.signed, result, signal);
+      const repeat = await findRepeat(this.context, this.options.start, result, signal);
       if (repeat) throw new RepeatError(repeat);
       return result;
     }

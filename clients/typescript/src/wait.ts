@@ -182,7 +182,7 @@ export class SaleWait {
         // Once the wait has its result, a further claim gets neither a request for its receipt nor one for its time.
         const claimSignal = this.#hasResult() ? AbortSignal.abort() : signal;
         await runWithTimeout(SLICE_TIMEOUT_MILLIS, claimSignal, (requestSignal) => this.#verifier.verifyPacedClaim(claim, attestations, requestSignal));
-        const repeat = await findRepeat(this.context, this.options.start, claim.payment, claim, claimSignal);
+        const repeat = await findRepeat(this.context, this.options.start, claim, claimSignal);
         if (!signal.aborted) this.#addPayment(repeat ?? claim, !repeat && claim.payment.amount === this.#reader.sale.amount);
       }
     } finally {

@@ -392,15 +392,15 @@ test("a printed request sells once for each payment", async () => {
   const [payer, shop] = await Promise.all([nextWalletIndex++, nextWalletIndex++].map(Key.deriveTestWallet));
   const request = { payee: shop.address, amount: 350n, reference: createReference(), expiresAt: Math.floor(Date.now() / 1000) + 86_400 };
   const [first, second] = await Promise.all([0n, 1n].map((sequence) => payer.signPayment(network.id, { ...request, sequence })));
-  await client.submitPayment(first, request, { start: await client.beginSale(request) });
-  const start = await client.beginSale(request);
+  await client.submitPayment(first, request, { start: await client.beginSale() });
+  const start = await client.beginSale();
   await assert.rejects(client.submitPayment(first, request, { start }), ({ name, result }) => name === "RepeatError" && Date.now() - result.paidAtMillis < 30_000);
   const received = await client.waitForPayments(request, { start, onUnmatched: () => void client.submitPayment(second, request) });
   assert.deepEqual(received.map(({ payment }) => payment.sequence), [1n]);
 
   const fare = await payer.signPayment(network.id, { ...request, reference: "0".repeat(32), sequence: 2n });
-  await client.submitPayment(fare, fare, { start: await client.beginSaleFor(fare) });
-  await assert.rejects(client.submitPayment(fare, fare, { start: await client.beginSaleFor(fare) }), { name: "RepeatError" });
+  await client.submitPayment(fare, fare, { start: await client.beginSale() });
+  await assert.rejects(client.submitPayment(fare, fare, { start: await client.beginSale() }), { name: "RepeatError" });
 });
 
 test("the search does not wait for the retries of other sales before each sale", () => runWithNewShop(async (shop) => {

@@ -6,7 +6,6 @@ import { fetchBody, queryPreferred } from "./query.js";
 const MAX_CHECKPOINT_AGE_MILLIS = 13_000;
 const MAX_FALLBACK_MILLIS = 5000;
 const MAX_CACHED_ROOT_COUNT = 1024;
-const MAX_QUERY_GATEWAY_COUNT = 16;
 export const POLL_INTERVAL_MILLIS = 250;
 export class CertifiedRoots {
     network;
@@ -84,24 +83,6 @@ export class CheckpointReader {
             requireThat(number === undefined || header.checkpoint.number === number, `header has the number ${header.checkpoint.number}, expected ${number}`);
             await this.certifyHeader(gateway, header, signal);
             return { value: header, rank: number === undefined ? rankHeader(header) : Infinity, isRecent: isRecent(header) };
-        });
-    }
-    checkAllGateways(maxMillis, checkGateway) {
-        return runWithTimeout(Math.min(maxMillis, this.#getRemainingMillis()), this.signal, async (signal) => {
-            const results = await Promise.all(this.gateways.slice(0, MAX_QUERY_GATEWAY_COUNT).map((gateway) => checkGateway(gateway, signal).catch(() => false)));
-            return results.filter(Boolean).length === this.gateways.length;
-        });
-    }
-    awaitCheckpointAfter(knownNumber, minTimeMillis) {
-        return this.queryGateways(async (gateway, signal) => {
-            for (;; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
-                const body = await fetchBody(`${gateway}/v1/checkpoints/latest/proof?header_only=true`, signal);
-                const header = await decodeHeader(this.roots.network, `${body.header}`);
-                if (header.checkpoint.number > knownNumber && header.timeMillis > minTimeMillis && isRecent(header)) {
-                    await this.certifyHeader(gateway, header, signal);
-                    return { value: header.checkpoint.number, rank: Infinity };
-                }
-            }
         });
     }
     #getRemainingMillis() {

@@ -1,7 +1,7 @@
 import { queryAccount, queryCertifiedAccount, queryUnverifiedAccount } from "./account.js";
 import { decodeAddress, encodeAddress } from "./address.js";
 import { Attestors } from "./attestors.js";
-import { beginSale, fetchPaidClaim } from "./begin_sale.js";
+import { beginSale } from "./begin_sale.js";
 import { decodeHex, encodeHex } from "./bytes.js";
 import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
 import { OutcomeUnknownError } from "./errors.js";
@@ -64,15 +64,8 @@ export class Client {
         await runWithTimeout(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS, options.signal, (signal) => checkUnpaid(this.#context.ranking.gateways, reader, verifier, payable, signal));
         return { ...previous, expiresAt: Math.floor(Date.now() / 1000 + lifetimeSeconds) + 1, ...(payable && { lastEpoch: computeLastEpoch(number, lifetimeSeconds) }) };
     }
-    async beginSale(sale, options = {}) {
-        const reader = new SaleReader(this.#context, sale);
-        return this.#beginSale(options, (gateway, minEpoch, signal) => reader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, minEpoch }, signal));
-    }
-    async beginSaleFor(presented, options = {}) {
-        return this.#beginSale(options, (gateway, _, signal) => fetchPaidClaim(this.#context, gateway, presented, signal));
-    }
-    #beginSale(options, fetchClaims) {
-        return beginSale(() => this.#createReader(options), new ClaimVerifier(this.#context, this.#waitHistory.proofQueues), fetchClaims);
+    async beginSale(options = {}) {
+        return beginSale(this.#context, this.#createReader({ ...options, timeoutMillis: options.timeoutMillis ?? 2 * DEFAULT_TIMEOUT_MILLIS }));
     }
     async waitForPayments(sale, options = {}) {
         return new SaleWait(this.#context, this.#waitHistory, sale, options).awaitPayments();

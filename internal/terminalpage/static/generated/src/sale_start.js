@@ -1,15 +1,11 @@
 import { CheckpointReader } from "./checkpoint.js";
-import { computePaymentId } from "./payment.js";
 const TIME_TIMEOUT_MILLIS = 3000;
 export function checkStart(start) {
-    if (start !== undefined && !(Number.isSafeInteger(start?.checkpoint) && Array.isArray(start.earlierKeys)))
+    if (start !== undefined && !Number.isSafeInteger(start?.checkpoint))
         throw new RangeError("start must be a result of beginSale");
 }
 export function getFirstEpoch(start) {
     return start.checkpoint + 2;
-}
-export function computeSaleKey(networkId, payment) {
-    return computePaymentId(networkId, payment.ranged ? { ...payment, sequence: 0n, ranged: { ...payment.ranged, nonce: 0, replaces: "" } } : payment);
 }
 export function selectAttestations(start, claimedEpoch, attestations) {
     if (!start)
@@ -21,8 +17,8 @@ export function findClaimedRepeat(ageMillis, sinceMillis) {
     const paidAtMillis = Math.max(Date.now() - Number(ageMillis), 0);
     return paidAtMillis < sinceMillis - 1 ? paidAtMillis : undefined;
 }
-export async function findRepeat({ network, roots, ranking }, start, payment, result, signal) {
-    if (!start || (result.epoch >= getFirstEpoch(start) && !start.earlierKeys.includes(await computeSaleKey(network.id, payment))))
+export async function findRepeat({ roots, ranking }, start, result, signal) {
+    if (!start || result.epoch >= getFirstEpoch(start))
         return undefined;
     const reader = new CheckpointReader(roots, ranking.gateways, TIME_TIMEOUT_MILLIS, signal);
     const header = await reader.getHeader(Math.max(Math.min(result.epoch - 1, start.checkpoint), 0)).catch(() => undefined);

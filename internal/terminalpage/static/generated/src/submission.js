@@ -65,7 +65,7 @@ export class Submission {
             const [isDuplicate, isVerified] = [status === "duplicate", !trustGateways];
             const isCertainRepeat = isDuplicate && !this.options.start;
             const result = { ...fields, status, isVerified, isRepeat: isCertainRepeat || fields.paidAtMillis !== undefined, isRepeatVerified: isCertainRepeat && isVerified };
-            const repeat = await findRepeat(this.context, this.options.start, this.signed, result, signal);
+            const repeat = await findRepeat(this.context, this.options.start, result, signal);
             if (repeat)
                 throw new RepeatError(repeat);
             return result;

@@ -139,7 +139,7 @@ export class SaleWait {
                     continue;
                 const claimSignal = this.#hasResult() ? AbortSignal.abort() : signal;
                 await runWithTimeout(SLICE_TIMEOUT_MILLIS, claimSignal, (requestSignal) => this.#verifier.verifyPacedClaim(claim, attestations, requestSignal));
-                const repeat = await findRepeat(this.context, this.options.start, claim.payment, claim, claimSignal);
+                const repeat = await findRepeat(this.context, this.options.start, claim, claimSignal);
                 if (!signal.aborted)
                     this.#addPayment(repeat ?? claim, !repeat && claim.payment.amount === this.#reader.sale.amount);
             }
