@@ -69,7 +69,7 @@ func getAccountFallbackWait(account Account) time.Duration {
 
 // queryAccountProof also waits for earlier.PendingCheckpoint, unless the gateway that has claimed it withdraws the claim.
 func (c *Client) queryAccountProof(ctx context.Context, address payment.Address, minCheckpoint uint64, earlier Account) (Account, error) {
-	minCheckpoint, awaitedCheckpoint := max(minCheckpoint, c.certified.getHighestNumber()), earlier.PendingCheckpoint
+	minCheckpoint, awaitedCheckpoint := max(minCheckpoint, c.certified.getHighestNumber(), c.config.Network.getFirstHeaderNumber()), earlier.PendingCheckpoint
 	return queryPreferred(ctx, c, getAccountFallbackWait, func(ctx context.Context, gateway string) (Account, uint64, error) {
 		number := minCheckpoint
 		if gateway != earlier.Gateway {

@@ -81,19 +81,23 @@ func (c *Client) fetchHeader(ctx context.Context, number *uint64) (*ledger.Heade
 	}
 	getMaxWait := func(header *ledger.Header) time.Duration { return selectFallbackWait(isRecent(header)) }
 	return queryPreferred(ctx, c, getMaxWait, func(ctx context.Context, gateway string) (*ledger.Header, uint64, error) {
-		response, err := fetchProof(ctx, c, gateway+"/v1/checkpoints/"+name+"/proof?header_only=true")
-		if err != nil {
-			return nil, 0, err
-		}
-		switch header, err := c.decodeHeader(response.Header); {
-		case err != nil:
-			return nil, 0, err
-		case number == nil:
-			return header, rankHeader(header), c.certifyHeader(ctx, gateway, header)
-		case header.Number != *number:
-			return nil, 0, fmt.Errorf("%w: header has number %d, expected %d", ErrUnproven, header.Number, *number)
-		default:
-			return header, conclusiveRank, c.certifyHeader(ctx, gateway, header)
+		for ; ; sleepFor(ctx, pollInterval) {
+			minNumber := c.config.Network.getFirstHeaderNumber()
+			response, err := fetchProof(ctx, c, gateway+"/v1/checkpoints/"+name+"/proof?header_only=true")
+			if err != nil {
+				return nil, 0, err
+			}
+			switch header, err := c.decodeHeader(response.Header); {
+			case err != nil:
+				return nil, 0, err
+			case number == nil && header.Number < minNumber: // The next certificate is the first of the new validators.
+			case number == nil:
+				return header, rankHeader(header), c.certifyHeader(ctx, gateway, header)
+			case header.Number != *number:
+				return nil, 0, fmt.Errorf("%w: header has number %d, expected %d", ErrUnproven, header.Number, *number)
+			default:
+				return header, conclusiveRank, c.certifyHeader(ctx, gateway, header)
+			}
 		}
 	})
 }

@@ -66,6 +66,11 @@ func (n *Network) GetID() payment.NetworkID { return n.state.Load().NetworkID }
 // GetConfigurationNumber returns how many changes of the validators n has verified.
 func (n *Network) GetConfigurationNumber() uint64 { return n.state.Load().GetLatest().Number }
 
+// getFirstHeaderNumber returns the first header that the latest configuration certifies. Removed keys can give an earlier one any time (R22).
+func (n *Network) getFirstHeaderNumber() uint64 {
+	return max(n.state.Load().GetLatest().FirstEpoch, 1) - 1
+}
+
 func (n *Network) getValidatorCount() int {
 	return n.state.Load().GetLatest().Parameters.ValidatorCount
 }

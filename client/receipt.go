@@ -19,12 +19,19 @@ func (n *Network) VerifyReceipt(fields *payment.Payment, proof *payment.Receipt,
 	if err := expected.checkPayment(fields); err != nil {
 		return payment.Checkpoint{}, err
 	}
-	return n.VerifyReceiptByID(fields.ComputeID(n.GetID()), proof)
+	return n.verifyReceipt(fields.ComputeID(n.GetID()), proof, expected)
 }
 
 // VerifyReceiptByID is VerifyReceipt for a caller that has only the payment ID. It shows nothing about the payee or the amount.
 func (n *Network) VerifyReceiptByID(id payment.ID, proof *payment.Receipt) (payment.Checkpoint, error) {
+	return n.verifyReceipt(id, proof, Sale{})
+}
+
+func (n *Network) verifyReceipt(id payment.ID, proof *payment.Receipt, expected Sale) (payment.Checkpoint, error) {
 	header, err := n.state.Load().VerifyReceipt(id, proof)
+	if err == nil && header.Number < n.getFirstHeaderNumber() && header.Number+payment.MaxLifetimeEpochs < expected.lastEpoch { // R22
+		err = fmt.Errorf("earlier validators have certified epoch %d, which precedes the request with last_epoch %d", header.Number, expected.lastEpoch)
+	}
 	if err != nil {
 		return payment.Checkpoint{}, fmt.Errorf("%w: %w", ErrUnproven, err)
 	}
@@ -76,7 +83,7 @@ func (c *Client) FetchRequestReceipt(ctx context.Context, fields *payment.Paymen
 func (c *Client) awaitReceipt(ctx context.Context, gateway string, id payment.ID) (payment.Receipt, error) {
 	var lastFailure error
 	for interval := pollInterval; ; interval = min(interval+interval/4, 4*pollInterval) {
-		proof, err := c.fetchReceipt(ctx, gateway, id)
+		proof, err := c.fetchReceipt(ctx, gateway, id, Sale{})
 		delay := interval
 		if failure, hasStatus := errors.AsType[*statusError](err); hasStatus {
 			delay, err = max(interval, min(failure.retryAfter, failover.WaitSlice)), c.explainNotFound(ctx, gateway, err)
@@ -95,13 +102,13 @@ func (c *Client) awaitReceipt(ctx context.Context, gateway string, id payment.ID
 	}
 }
 
-func (c *Client) fetchReceipt(ctx context.Context, gateway string, id payment.ID) (payment.Receipt, error) {
+func (c *Client) fetchReceipt(ctx context.Context, gateway string, id payment.ID, expected Sale) (payment.Receipt, error) {
 	if err := c.config.Network.state.Load().CheckExpiry(time.Now()); err != nil {
 		return payment.Receipt{}, fmt.Errorf("%w: %w", ErrUnproven, err)
 	}
 	proof, err := fetchJSON[payment.Receipt](ctx, c, gateway+"/v1/payments/"+id.String()+"/receipt")
 	if err == nil {
-		_, err = c.config.Network.VerifyReceiptByID(id, &proof)
+		_, err = c.config.Network.verifyReceipt(id, &proof, expected)
 	}
 	return proof, err
 }

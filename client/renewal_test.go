@@ -41,7 +41,7 @@ func TestUnpaidRequestIsRenewedAfterItsExpiryIfAllGatewaysAnswer(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		time.Sleep(30 * time.Second)
 		renewed := requireValue(c.RenewRequest(t.Context(), previous, time.Minute))
-		require.Equal(t, waitedSale, ExpectRequest(renewed))
+		require.Equal(t, waitedSale, ExpectSale(renewed.Payee, renewed.Amount, renewed.Reference))
 		require.Greater(t, renewed.ExpiresAt, uint64(time.Now().Unix()+59))
 		require.Greater(t, renewed.LastEpoch, uint64(fakeEpoch+120))
 		_, err = f.newClient(t, f.serveSale(0, 350), serveBadGateway).RenewRequest(t.Context(), previous, time.Minute)

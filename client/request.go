@@ -76,7 +76,7 @@ func (s *submission) proveByReceipt(ctx context.Context, gateway string, claim *
 			proven.voidStatus = payment.StatusFinal
 		}
 	}
-	proof, err := s.client.fetchReceipt(ctx, gateway, id)
+	proof, err := s.client.fetchReceipt(ctx, gateway, id, s.sale)
 	if proven.response.Epoch = proof.Epoch; err == nil && id != s.id {
 		err = claim.Rival.CheckReceipt(&s.signed.Payment, &proof)
 	}

@@ -12,6 +12,7 @@ type Sale struct {
 	amount    uint64
 	reference payment.Reference
 	isAny     bool
+	lastEpoch uint64     // of the request, or 0
 	start     *SaleStart // or nil
 }
 
@@ -21,9 +22,9 @@ func ExpectSale(payee payment.Address, amount uint64, reference payment.Referenc
 	return Sale{payee: payee, amount: amount, reference: reference}
 }
 
-// ExpectRequest is ExpectSale with the fields of request.
+// ExpectRequest is ExpectSale with the fields of request. With its LastEpoch, validators that had been replaced before the request cannot prove a payment.
 func ExpectRequest(request payment.Request) Sale {
-	return ExpectSale(request.Payee, request.Amount, request.Reference)
+	return Sale{payee: request.Payee, amount: request.Amount, reference: request.Reference, lastEpoch: request.LastEpoch}
 }
 
 // ExpectAnySale returns the Sale that matches every payment. It is for callers that built the payment themselves.

@@ -83,7 +83,7 @@ func (r *saleReader) verifyClaim(ctx context.Context, claim *reportedPayment) er
 	if claim.Evidence = EvidenceAttestations; err == nil {
 		return nil
 	}
-	if proof, receiptError := c.fetchReceipt(ctx, claim.Gateway, claim.PaymentID); receiptError == nil {
+	if proof, receiptError := c.fetchReceipt(ctx, claim.Gateway, claim.PaymentID, r.sale); receiptError == nil {
 		claim.Evidence, claim.Epoch = EvidenceReceipt, proof.Epoch
 		return nil
 	}

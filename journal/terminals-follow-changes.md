@@ -76,8 +76,18 @@ The table has simulator runs of those tests' workloads with the seeds 1 to 8: th
 
 ## Open
 
-**KB821.** The genesis does not expire after 400 days, because a client with only that file cannot tell an unchanged network from one whose retired keys have leaked.
-Receipts rely on the keys of their epoch for ever, also as the fallback of a submission or a wait. The remedy is a Merkle accumulator of all snapshot roots in the header, with paths from the archives. It is not built.
+**KB821 and KB801.** docs/safety.md has the argument that these need a trusted anchor. Two parts did not, because the terminal already knew that the signers had been replaced. A retired quorum could give an old header a recent time,
+and so prove a current balance. And its receipt could pay a sale of today, as the fallback for missing attestations. The first now needs the latest configuration, and the second is bound by the request's `last_epoch`.
+
+| Further option | Why not, by reasoning |
+|---|---|
+| No receipt of an earlier configuration as an outcome | With a change a day, an archive could no longer prove last week's payment |
+| A Merkle accumulator of all snapshot roots in the header | It would close that fallback for sales without a `last_epoch` too, but not stored receipts. It needs a header field, its state in each image, and paths from the archives. Not built |
+| The genesis expires after 400 days | Every program that loads only the genesis would stop, also in a network without changes |
+| An update needs a quorum of the trusted keys | Three fifths instead of two, but a year's update has several certificates, beyond 200 kB |
+| Compare the chains of all gateways | It detects a fork only if an honest one answers, and so needs a wait for all |
+| A validator waits for the next configuration after a start | One that stopped before the change was scheduled knows of none |
+| The fencing register stores the configuration | Only the validator itself writes it, and it was stopped |
 
 **KB710.** Attestors verify the proof of an old coin only with their present keys. `attestation.SpendProofVerifier` needs the history, and a keyring for an earlier configuration.
 

@@ -136,7 +136,7 @@ func (f *payerFlags) runPayer(command *cobra.Command, arguments []string, run fu
 func (f *payerFlags) loadPreviousOutput(request payment.Request) bool {
 	previous := &f.previousOutput
 	return readJSONFile(strings.NewReader(""), f.outputPath, previous) == nil && request.Reference != payment.Reference{} &&
-		client.ExpectSale(previous.Payee, previous.Amount, previous.Reference) == client.ExpectRequest(request)
+		client.ExpectSale(previous.Payee, previous.Amount, previous.Reference) == client.ExpectSale(request.Payee, request.Amount, request.Reference)
 }
 
 func newPaymentSendCommand() *cobra.Command {

@@ -58,7 +58,7 @@ export async function verifyAccountProof(header: Header, address: string, proof:
 
 /** It also waits for earlier.pendingCheckpoint, unless the gateway that has claimed it withdraws the claim. */
 export function queryCertifiedAccount(reader: CheckpointReader, address: string, minCheckpoint: number, earlier?: Account): Promise<Account> {
-  const [lowestNumber, awaitedNumber] = [Math.max(minCheckpoint, reader.roots.highestNumber), earlier?.pendingCheckpoint ?? 0];
+  const [lowestNumber, awaitedNumber] = [Math.max(minCheckpoint, reader.roots.highestNumber, reader.roots.network.firstHeaderNumber), earlier?.pendingCheckpoint ?? 0];
   return reader.queryGateways<Account>(async (gateway, signal) => {
     for (let minNumber = Math.max(lowestNumber, gateway === earlier?.gateway ? 0 : awaitedNumber); ; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
       const body = await awaitCertified(`${gateway}/v1/accounts/${address}/proof?min_checkpoint=${minNumber}`, signal);

@@ -62,7 +62,7 @@ export class Client {
   async submitPayment(signed: SignedPayment, sale: Sale, options: SubmitOptions = {}): Promise<Result> {
     checkSale(signed, sale);
     const paymentId = await computePaymentId(this.#context.network.id, signed);
-    return new Submission(this.#context, signed, paymentId, options).awaitResult();
+    return new Submission(this.#context, signed, paymentId, sale, options).awaitResult();
   }
 
   /**
@@ -74,7 +74,7 @@ export class Client {
     if ("sale" in options) checkSale(signed, options.sale!);
     const paymentId = await computePaymentId(this.#context.network.id, signed);
     const voidBody = await formatAuthorizedVoid(signed, paymentId, authority);
-    return new Submission(this.#context, signed, paymentId, options, voidBody).awaitResult();
+    return new Submission(this.#context, signed, paymentId, options.sale ?? signed, options, voidBody).awaitResult();
   }
 
   /**
@@ -91,7 +91,7 @@ export class Client {
    * can add a payment of previous, about 8 s after its expiry, and fails unless every gateway has searched all that can hold one. It throws a RequestPaidError.
    */
   async renewRequest(previous: PaymentRequest, lifetimeSeconds: number, options: WaitOptions = {}): Promise<PaymentRequest> {
-    const [reader, verifier] = [new SaleReader(this.#context, previous), new ClaimVerifier(this.#context, this.#waitHistory.proofQueues)];
+    const [reader, verifier] = [new SaleReader(this.#context, previous), new ClaimVerifier(this.#context, this.#waitHistory.proofQueues, previous)];
     const { expiresAt, lastEpoch } = previous;
     if (typeof lifetimeSeconds !== "number" || !(lifetimeSeconds >= 0) || (lastEpoch !== undefined && lifetimeSeconds > MAX_RANGED_LIFETIME_SECONDS)) {
       throw new RangeError(`lifetimeSeconds must be a number of at least 0, and at most ${MAX_RANGED_LIFETIME_SECONDS} for a request with lastEpoch`);

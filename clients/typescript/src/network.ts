@@ -69,6 +69,11 @@ export class Network {
     return this.#anchor.chain;
   }
 
+  /** @internal The first header that the latest configuration certifies. Removed keys can give an earlier one any time. */
+  get firstHeaderNumber(): number {
+    return Math.max(this.chain.latest.firstEpoch - 1, 0);
+  }
+
   /** Throws a RangeError if the faulty validators alone could meet an attestation threshold. Client calls it. */
   checkThresholds(): void {
     this.chain.latest.checkThresholds();

@@ -12,10 +12,12 @@ export interface Sale {
   amount: bigint;
   /** 32 hex digits, unique to the sale. */
   reference: string;
+  /** That of the request. With it, validators that had been replaced before the request cannot prove a payment. */
+  lastEpoch?: number;
 }
 
 /** The signed fields of a payment. */
-export interface Payment extends Sale {
+export interface Payment extends Omit<Sale, "lastEpoch"> {
   payer: string;
   /** The coin. In a ranged payment, it is the lowest that validators can choose. */
   sequence: bigint;

@@ -7,6 +7,7 @@ import { type Header, decodeHeader } from "./header.js";
 import { requireThat } from "./reader.js";
 import type { Network } from "./network.js";
 import { type Payment, type Sale, checkSale, computePaymentId } from "./payment.js";
+import { MAX_LIFETIME_EPOCHS } from "./ranged.js";
 import { parseUint64 } from "./values.js";
 
 /** A receipt as the HTTP API and `voltra receipt fetch` write it. */
@@ -30,18 +31,20 @@ export async function checkPath(header: Header, paymentId: string, coin: bigint 
   requireThat(root !== undefined && encodeHex(root) === header.paymentsRoot, "path does not lead from the payment to the payments root");
 }
 
-async function checkInclusion(network: Network, paymentId: string, receipt: Receipt): Promise<void> {
+async function checkInclusion(network: Network, paymentId: string, receipt: Receipt, lastEpoch: number): Promise<void> {
   requireThat(receipt.payment_id === paymentId, "it names another payment");
   const header = await decodeHeader(network, receipt.header);
   requireThat(header.checkpoint.number === receipt.epoch, `header has the number ${header.checkpoint.number}, which is not the epoch of the receipt`);
+  const isRetired = receipt.epoch < network.firstHeaderNumber;
+  requireThat(!isRetired || receipt.epoch + MAX_LIFETIME_EPOCHS >= lastEpoch, `earlier validators have certified epoch ${receipt.epoch}, which precedes the request with last_epoch ${lastEpoch}`);
   await checkPath(header, paymentId, receipt.sequence === undefined ? undefined : parseUint64(receipt.sequence, "sequence"), receipt);
   await network.chain.verifyHeader(header, decodeBase64(receipt.certificate));
 }
 
-/** Throws an InvalidReceiptError unless receipt proves that the payment is final. */
-export async function verifyInclusion(network: Network, paymentId: string, receipt: Receipt): Promise<void> {
+/** Throws an InvalidReceiptError unless receipt proves that the payment is final. lastEpoch is that of the sale. */
+export async function verifyInclusion(network: Network, paymentId: string, receipt: Receipt, lastEpoch = 0): Promise<void> {
   try {
-    await checkInclusion(network, paymentId, receipt);
+    await checkInclusion(network, paymentId, receipt, lastEpoch);
   } catch (error) {
     throw new InvalidReceiptError(`the receipt does not prove payment ${paymentId}: ${(error as Error).message}`, { cause: error });
   }
@@ -50,5 +53,5 @@ export async function verifyInclusion(network: Network, paymentId: string, recei
 /** Checks offline that payment matches sale and is final. It throws a SaleMismatchError or an InvalidReceiptError. */
 export async function verifyReceipt(network: Network, payment: Payment, receipt: Receipt, sale: Sale): Promise<void> {
   checkSale(payment, sale);
-  await verifyInclusion(network, await computePaymentId(network.id, payment), receipt);
+  await verifyInclusion(network, await computePaymentId(network.id, payment), receipt, sale.lastEpoch);
 }

@@ -5,7 +5,7 @@ import type { Claim } from "./configuration.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError, RepeatError, TrustExpiredError } from "./errors.js";
 import { type JsonResponse, NotAGatewayError, checkTimeout, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import type { Network } from "./network.js";
-import { type SignedPayment, computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
+import { type Sale, type SignedPayment, computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
 import type { NetworkCheck } from "./query.js";
 import type { Ranking } from "./ranking.js";
 import { type Receipt, verifyInclusion } from "./receipt.js";
@@ -94,6 +94,7 @@ export class Submission {
     private readonly context: SubmissionContext,
     private readonly signed: SignedPayment,
     private readonly paymentId: string,
+    private readonly sale: Sale,
     private readonly options: SubmitOptions,
     private readonly cancellationBody?: string,
   ) {
@@ -276,7 +277,7 @@ export class Submission {
     const provenId = isFinal ? this.paymentId : await computeRivalId(network.id, this.signed, { ...(rival as object) });
     const body = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => updater.fetchCertified(claim.gateway, `/v1/payments/${provenId}/receipt`, lookupSignal));
     const receipt = body as unknown as Receipt;
-    await verifyInclusion(network, provenId, receipt);
+    await verifyInclusion(network, provenId, receipt, this.sale.lastEpoch);
     if (!isFinal && receipt.sequence !== undefined && BigInt(receipt.sequence) !== this.signed.sequence) throw new RangeError("the rival has spent another coin");
     return { ...claim, epoch: receipt.epoch, reason: isFinal ? "" : "conflict" };
   }

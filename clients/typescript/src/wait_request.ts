@@ -39,7 +39,7 @@ export const SLICE_MILLIS = 3000;
 
 export class ClaimVerifier {
   /** proofQueues holds the end of the queued verifications of each gateway that has sent invalid attestations. */
-  constructor(private readonly context: SubmissionContext, private readonly proofQueues: Map<string, Promise<void>>, private readonly start?: SaleStart) {}
+  constructor(private readonly context: SubmissionContext, private readonly proofQueues: Map<string, Promise<void>>, private readonly sale: Sale, private readonly start?: SaleStart) {}
 
   /** Once a gateway has sent invalid attestations, all waits check its claims one at a time, and pause after a failure. */
   verifyPacedClaim(claim: ReceivedPayment, attestations: AttestationProof, signal: AbortSignal): Promise<void> {
@@ -64,7 +64,7 @@ export class ClaimVerifier {
       throw new Error("the claim of a final payment failed verification", { cause });
     });
     const receipt = body as unknown as Receipt;
-    await verifyInclusion(network, claim.paymentId, receipt);
+    await verifyInclusion(network, claim.paymentId, receipt, this.sale.lastEpoch);
     claim.epoch = receipt.epoch;
   }
 }

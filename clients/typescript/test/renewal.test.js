@@ -18,7 +18,7 @@ async function startClient(context, ...paymentLists) {
 
 test("a request that one gateway proves as paid is not renewed", async (context) => {
   const signed = await payer.signPayment(network.id, { ...expired, lastEpoch: 99 });
-  const [, outcome] = attestOutcome(await computePaymentId(network.id, signed), "final", [0, 1, 2], 7);
+  const [, outcome] = attestOutcome(await computePaymentId(network.id, signed), "final", [0, 1, 2, 3], 7);
   const client = await startClient(context, [], [{ ...JSON.parse(formatPayment(signed)), ...outcome }]);
   await assert.rejects(client.renewRequest(expired, 60, { timeoutMillis: 60_000 }), { name: "RequestPaidError" });
 });

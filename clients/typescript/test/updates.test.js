@@ -44,6 +44,35 @@ test("a client follows the changes past a silent and a forging gateway", async (
   assert.deepEqual((await reader.fetchUpdates()).map((update) => Buffer.from(update).toString("base64")), updates.map(({ update }) => update));
 });
 
+test("earlier validators cannot prove a payment of a later request", async (context) => {
+  const network = new voltra.Network(genesis);
+  await network.restoreState(decodeBase64(state));
+  const claim = { ...response, attestations: undefined };
+  const serveRequest = ({ pathname }) => (pathname.endsWith("/receipt") ? receipts[0] : { network_id: genesis.network_id, ...claim, payments: [{ ...vectors.receipt.payment, ...claim }] });
+  const client = new voltra.Client({ network, gateways: await startGateways(context, [serveRequest]) });
+  const [earlier, later] = [256, 257].map((distance) => ({ ...sale, lastEpoch: receipts[0].epoch + distance }));
+  context.mock.method(Date, "now", () => time_ms);
+  for (const verifySale of [
+    (expected) => voltra.verifyReceipt(network, signed, receipts[0], expected),
+    (expected, timeoutMillis) => client.submitPayment(signed, expected, { timeoutMillis }),
+    (expected, timeoutMillis) => client.waitForPayments(expected, { timeoutMillis }),
+  ]) {
+    await verifySale(earlier, 60_000);
+    await assert.rejects(verifySale(later, 500));
+  }
+});
+
+test("earlier validators cannot prove a current account or checkpoint", async (context) => {
+  context.mock.method(Date, "now", () => time_ms);
+  const [{ address, certificate, response: proof }] = vectors.accounts;
+  const network = new voltra.Network(genesis);
+  const client = new voltra.Client({ network, gateways: await startGateways(context, [() => ({ ...proof, certificate })]) });
+  assert.equal((await client.getLatestCheckpoint({ timeoutMillis: 60_000 })).number, 1);
+  await network.restoreState(decodeBase64(state));
+  await assert.rejects(client.getAccount(address), /expected at least/);
+  await assert.rejects(client.getLatestCheckpoint({ timeoutMillis: 500 }));
+});
+
 test("attestations need a checkpoint of the last 7 days, and a changed network expires after 400", async (context) => {
   let nowMillis = time_ms + 7 * DAY_MILLIS;
   context.mock.method(Date, "now", () => nowMillis);

@@ -37,7 +37,7 @@ export async function verifyAccountProof(header, address, proof) {
     return { index, balance: values.getBigUint64(0, true), nextSequence: values.getBigUint64(8, true) };
 }
 export function queryCertifiedAccount(reader, address, minCheckpoint, earlier) {
-    const [lowestNumber, awaitedNumber] = [Math.max(minCheckpoint, reader.roots.highestNumber), earlier?.pendingCheckpoint ?? 0];
+    const [lowestNumber, awaitedNumber] = [Math.max(minCheckpoint, reader.roots.highestNumber, reader.roots.network.firstHeaderNumber), earlier?.pendingCheckpoint ?? 0];
     return reader.queryGateways(async (gateway, signal) => {
         for (let minNumber = Math.max(lowestNumber, gateway === earlier?.gateway ? 0 : awaitedNumber);; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
             const body = await awaitCertified(`${gateway}/v1/accounts/${address}/proof?min_checkpoint=${minNumber}`, signal);

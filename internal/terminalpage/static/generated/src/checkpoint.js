@@ -78,11 +78,15 @@ export class CheckpointReader {
     }
     getHeader(number) {
         return this.queryGateways(async (gateway, signal) => {
-            const body = await (number === undefined ? awaitCertified : fetchBody)(`${gateway}/v1/checkpoints/${number ?? "latest"}/proof?header_only=true`, signal);
-            const header = await decodeHeader(this.roots.network, `${body.header}`);
-            requireThat(number === undefined || header.checkpoint.number === number, `header has the number ${header.checkpoint.number}, expected ${number}`);
-            await this.certifyHeader(gateway, header, signal);
-            return { value: header, rank: number === undefined ? rankHeader(header) : Infinity, isRecent: isRecent(header) };
+            for (;; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
+                const body = await (number === undefined ? awaitCertified : fetchBody)(`${gateway}/v1/checkpoints/${number ?? "latest"}/proof?header_only=true`, signal);
+                const header = await decodeHeader(this.roots.network, `${body.header}`);
+                if (number === undefined && header.checkpoint.number < this.roots.network.firstHeaderNumber)
+                    continue;
+                requireThat(number === undefined || header.checkpoint.number === number, `header has the number ${header.checkpoint.number}, expected ${number}`);
+                await this.certifyHeader(gateway, header, signal);
+                return { value: header, rank: number === undefined ? rankHeader(header) : Infinity, isRecent: isRecent(header) };
+            }
         });
     }
     #getRemainingMillis() {

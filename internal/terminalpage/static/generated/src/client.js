@@ -37,14 +37,14 @@ export class Client {
     async submitPayment(signed, sale, options = {}) {
         checkSale(signed, sale);
         const paymentId = await computePaymentId(this.#context.network.id, signed);
-        return new Submission(this.#context, signed, paymentId, options).awaitResult();
+        return new Submission(this.#context, signed, paymentId, sale, options).awaitResult();
     }
     async cancelPayment(signed, authority, options = {}) {
         if ("sale" in options)
             checkSale(signed, options.sale);
         const paymentId = await computePaymentId(this.#context.network.id, signed);
         const voidBody = await formatAuthorizedVoid(signed, paymentId, authority);
-        return new Submission(this.#context, signed, paymentId, options, voidBody).awaitResult();
+        return new Submission(this.#context, signed, paymentId, options.sale ?? signed, options, voidBody).awaitResult();
     }
     async computeLastEpoch(lifetimeSeconds, options = {}) {
         if (typeof lifetimeSeconds !== "number" || !(lifetimeSeconds >= 0))
@@ -52,7 +52,7 @@ export class Client {
         return lifetimeSeconds > MAX_RANGED_LIFETIME_SECONDS ? undefined : computeLastEpoch((await this.getLatestCheckpoint(options)).number, lifetimeSeconds);
     }
     async renewRequest(previous, lifetimeSeconds, options = {}) {
-        const [reader, verifier] = [new SaleReader(this.#context, previous), new ClaimVerifier(this.#context, this.#waitHistory.proofQueues)];
+        const [reader, verifier] = [new SaleReader(this.#context, previous), new ClaimVerifier(this.#context, this.#waitHistory.proofQueues, previous)];
         const { expiresAt, lastEpoch } = previous;
         if (typeof lifetimeSeconds !== "number" || !(lifetimeSeconds >= 0) || (lastEpoch !== undefined && lifetimeSeconds > MAX_RANGED_LIFETIME_SECONDS)) {
             throw new RangeError(`lifetimeSeconds must be a number of at least 0, and at most ${MAX_RANGED_LIFETIME_SECONDS} for a request with lastEpoch`);

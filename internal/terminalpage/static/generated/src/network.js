@@ -33,6 +33,9 @@ export class Network {
     get chain() {
         return this.#anchor.chain;
     }
+    get firstHeaderNumber() {
+        return Math.max(this.chain.latest.firstEpoch - 1, 0);
+    }
     checkThresholds() {
         this.chain.latest.checkThresholds();
     }

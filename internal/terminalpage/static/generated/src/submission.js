@@ -18,6 +18,7 @@ export class Submission {
     context;
     signed;
     paymentId;
+    sale;
     options;
     cancellationBody;
     #decliners = new Set();
@@ -33,10 +34,11 @@ export class Submission {
     #lastGateway = "";
     #postCount = 0;
     #signatureCheck;
-    constructor(context, signed, paymentId, options, cancellationBody) {
+    constructor(context, signed, paymentId, sale, options, cancellationBody) {
         this.context = context;
         this.signed = signed;
         this.paymentId = paymentId;
+        this.sale = sale;
         this.options = options;
         this.cancellationBody = cancellationBody;
         this.#proofs = new ProofLease(context.link);
@@ -212,7 +214,7 @@ export class Submission {
         const provenId = isFinal ? this.paymentId : await computeRivalId(network.id, this.signed, { ...rival });
         const body = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => updater.fetchCertified(claim.gateway, `/v1/payments/${provenId}/receipt`, lookupSignal));
         const receipt = body;
-        await verifyInclusion(network, provenId, receipt);
+        await verifyInclusion(network, provenId, receipt, this.sale.lastEpoch);
         if (!isFinal && receipt.sequence !== undefined && BigInt(receipt.sequence) !== this.signed.sequence)
             throw new RangeError("the rival has spent another coin");
         return { ...claim, epoch: receipt.epoch, reason: isFinal ? "" : "conflict" };

@@ -45,7 +45,7 @@ export class SaleWait {
         checkStart(options.start);
         this.#reader = new SaleReader(context, sale, options.start);
         this.#proofs = new ProofLease(context.link);
-        this.#verifier = new ClaimVerifier(context, history.proofQueues, options.start);
+        this.#verifier = new ClaimVerifier(context, history.proofQueues, sale, options.start);
     }
     async awaitPayments() {
         const { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, fanout = DEFAULT_FANOUT } = this.options;

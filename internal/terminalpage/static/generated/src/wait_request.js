@@ -13,10 +13,12 @@ export const SLICE_MILLIS = 3000;
 export class ClaimVerifier {
     context;
     proofQueues;
+    sale;
     start;
-    constructor(context, proofQueues, start) {
+    constructor(context, proofQueues, sale, start) {
         this.context = context;
         this.proofQueues = proofQueues;
+        this.sale = sale;
         this.start = start;
     }
     verifyPacedClaim(claim, attestations, signal) {
@@ -41,7 +43,7 @@ export class ClaimVerifier {
             throw new Error("the claim of a final payment failed verification", { cause });
         });
         const receipt = body;
-        await verifyInclusion(network, claim.paymentId, receipt);
+        await verifyInclusion(network, claim.paymentId, receipt, this.sale.lastEpoch);
         claim.epoch = receipt.epoch;
     }
 }
