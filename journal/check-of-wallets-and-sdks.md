@@ -114,6 +114,8 @@ A third model that wrote none of the code ran each scenario once with the comman
 | Unparsable output of `payment wait --follow --json` | Not reproduced. Probably a reader of one JSON value: stdout has one for each payment, so it is empty if only another amount was paid |
 | A wait after a restore | It found the payment in a young network. With an image after the payment and no history, it **fails** even at an archive (KB860), which probably explains the wait in [KB521](bugs/kb521-forgotten-duplicate.md) |
 
+KB860 is fixed: an archive looks the reference up in its own index when the index of sales has no match. It returns only unexpired payments, so a printed code does not reveal a shop's history without authorization.
+
 These verdicts on the remainders are from reading, and no fix was built.
 
 | Bug | Argument | Fix left to try |

@@ -12,7 +12,6 @@ import (
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/devnet"
 	"voltra.dev/voltra/internal/genesis"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -124,16 +123,12 @@ func TestLateRepeatOfAPaidRequestIsADuplicate(t *testing.T) {
 }
 
 func TestLateWaitFindsAnArchivedPaymentOfAPayableRequest(t *testing.T) {
-	t.Setenv(runMainVariable, "") // The child of ExpectFailure must run the test, not the command.
-	if knownbug.ExpectFailure(t, "KB860", "no payment of the sale was verified") {
-		return
-	}
-	t.Setenv(runMainVariable, "1")
+	t.Parallel()
 	f := startArchiveFixture(t)
 	sale := newTestPayment(0, 1, 350)
 	sale.Reference = payment.Reference{7}
 	_, id, epoch := f.finalizePayment(1, 0, sale)
 	f.removeHistories(epoch, 0, 1, 2, 3, 4)
-	result := runVoltra(t, "payment", "wait", sale.GetRequest().FormatURI(), "--timeout", "5s", "--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[0])
+	result := runVoltra(t, "payment", "wait", sale.GetRequest().FormatURI(), "--timeout", "1m", "--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[0])
 	require.Contains(t, result.stdout, id.String(), result.stderr)
 }

@@ -122,6 +122,9 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 		anyAmountWait = s.sales.addWait(anyAmount)
 		defer s.sales.removeWait(anyAmount, anyAmountWait)
 	}
+	if len(s.sales.getMatches(wait).final) == 0 {
+		query.addMatches(nil, s.listArchivedMatches(query.sale))
+	}
 	query.awaitPayments(ctx, wait, anyAmountWait)
 	response := payment.SaleResponse{Payments: []payment.SalePayment{}}
 	if indexed := (payment.EpochRange{First: s.sales.getIndexedEpochs().First, Last: indexedBefore.Last}); indexed.First > 0 && indexed.First <= indexed.Last && !query.hasForgottenMatch {

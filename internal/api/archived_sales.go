@@ -1,0 +1,34 @@
+package api
+
+import (
+	"time"
+
+	"voltra.dev/voltra/internal/archive"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/payment"
+)
+
+// listArchivedMatches returns the unexpired payments of awaited among the first maxCandidateCount archived ones with its reference.
+// An expired one needs the payee's authorization. A validator without an available archive has none.
+func (s *Server) listArchivedMatches(awaited sale) (matches []payment.Payment) {
+	_, _ = queryArchive(s, func(served *archive.Archive) (none struct{}, err error) {
+		remainingCount, nowMillis := maxCandidateCount, uint64(time.Now().UnixMilli())
+		for _, covered := range served.GetCoverage().Ranges {
+			page, err := served.ListPayments(archive.Query{Address: awaited.payee, Period: covered, Reference: &awaited.reference, Limit: remainingCount})
+			if err != nil {
+				return none, err
+			}
+			for _, entry := range page.Payments {
+				fields, err := entry.GetFields()
+				if err == nil && fields.Payee == awaited.payee && fields.Amount == awaited.amount && !lane.IsExpired(fields.ExpiresAt, nowMillis) {
+					matches = append(matches, *fields)
+				}
+			}
+			if remainingCount -= len(page.Payments); remainingCount == 0 {
+				break
+			}
+		}
+		return none, nil
+	})
+	return matches
+}
