@@ -31,14 +31,14 @@ type ReadAccess struct {
 // GetAddress returns the account.
 func (a ReadAccess) GetAddress() payment.Address { return a.address }
 
-// NewReadAccess returns the access of the account's present signing key. Unless that was replaced, address is that of signerSeed.
-func (n *Network) NewReadAccess(address payment.Address, signerSeed [32]byte) ReadAccess {
-	return ReadAccess{address, statement.NewAccountCredential(n.GetID(), address, signerSeed)}
+// NewReadAccess returns the access of an account's present signing key.
+func (n *Network) NewReadAccess(key *payment.Key) ReadAccess {
+	return ReadAccess{key.GetAddress(), statement.NewAccountCredential(n.GetID(), key.GetAddress(), key.GetSeed())}
 }
 
 // CreateReadGrant returns a secret for ParseReadGrant that cannot spend. Only its expiry or a replacement of the account's key ends it.
-func (n *Network) CreateReadGrant(address payment.Address, signerSeed [32]byte, expiresAt time.Time) string {
-	return statement.NewGrant(n.GetID(), address, signerSeed, expiresAt).Encode()
+func (n *Network) CreateReadGrant(key *payment.Key, expiresAt time.Time) string {
+	return statement.NewGrant(n.GetID(), key.GetAddress(), key.GetSeed(), expiresAt).Encode()
 }
 
 // ParseReadGrant returns the access that a result of CreateReadGrant of either SDK gives.

@@ -53,7 +53,7 @@ func (f *accessFlags) loadAccess(network *client.Network, address payment.Addres
 	}
 	if f.keyPath != "" {
 		seed, err := client.LoadKeyFile(f.keyPath)
-		return network.NewReadAccess(address, seed), err
+		return network.NewReadAccess(payment.NewKey(seed).WithAccount(address)), err
 	}
 	text, err := f.readGrant()
 	if err != nil {
@@ -91,7 +91,7 @@ func newStatementGrantCommand() *cobra.Command {
 				return err
 			}
 			expiresAt := time.Now().AddDate(0, 0, dayCount).UTC().Truncate(time.Second)
-			if err := atomicfile.Create(outputPath, 0o600, []byte(network.CreateReadGrant(address, seed, expiresAt)+"\n")); err != nil {
+			if err := atomicfile.Create(outputPath, 0o600, []byte(network.CreateReadGrant(payment.NewKey(seed).WithAccount(address), expiresAt)+"\n")); err != nil {
 				return err
 			}
 			return cli.Print(command, map[string]any{"address": address, "expires_at": expiresAt},

@@ -179,7 +179,7 @@ func TestFollowPaymentsRejectsAnIncompleteStream(t *testing.T) {
 	b.waitUntilArchived(epoch)
 	network, err := client.LoadNetwork(b.GetManifest().GenesisPath)
 	require.NoError(t, err)
-	seed := genesis.DeriveTestWalletSeed(backOfficeShop)
+	key := deriveWalletKey(backOfficeShop)
 	followOnce := func(access client.ReadAccess, gateways ...string) (amounts []uint64, err error) {
 		sdk, err := client.New(client.Config{Network: network, Gateways: gateways, Timeout: testTimeout})
 		require.NoError(t, err)
@@ -191,15 +191,15 @@ func TestFollowPaymentsRejectsAnIncompleteStream(t *testing.T) {
 		return amounts, err
 	}
 	liar := b.startEditingArchive(func(event *statement.Event) { event.Payments = slices.Delete(event.Payments, 1, 2) })
-	amounts, err := followOnce(network.NewReadAccess(b.address, seed), liar, b.urls[1])
+	amounts, err := followOnce(network.NewReadAccess(key), liar, b.urls[1])
 	require.ErrorIs(t, err, client.ErrUnproven)
 	require.Empty(t, amounts)
-	amounts, _ = followOnce(network.NewReadAccess(b.address, seed), liar, b.urls[0])
+	amounts, _ = followOnce(network.NewReadAccess(key), liar, b.urls[0])
 	require.Equal(t, []uint64{350, 200}, amounts)
 
 	for cause, grant := range map[string]string{
-		"has expired":          network.CreateReadGrant(b.address, seed, time.Now().Add(-time.Minute)),
-		"is not signed by the": network.CreateReadGrant(b.address, genesis.DeriveTestWalletSeed(0), time.Now().Add(time.Hour)),
+		"has expired":         network.CreateReadGrant(key, time.Now().Add(-time.Minute)),
+		"not the present key": network.CreateReadGrant(deriveWalletKey(0).WithAccount(b.address), time.Now().Add(time.Hour)),
 	} {
 		access, err := network.ParseReadGrant(grant)
 		require.NoError(t, err)

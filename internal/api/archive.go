@@ -147,7 +147,11 @@ func (s *Server) authorizeAccount(input *ArchiveAccountInput) (payment.Address, 
 	if err := s.archive.archive.CheckAvailable(); err != nil { // The token is not loaded before the archive is open.
 		return address, newArchiveUnavailableProblem(err)
 	}
-	account := statement.Account{Network: s.config.NetworkID, Address: address, Signer: address}
+	isSigner, err := s.archive.archive.NewSignerCheck(address)
+	if err != nil {
+		return address, newArchiveUnavailableProblem(err)
+	}
+	account := statement.Account{Network: s.config.NetworkID, Address: address, IsSigner: isSigner}
 	if err := statement.VerifyAuthorization(input.Authorization, input.target, account, s.archive.operatorToken, time.Now()); err != nil {
 		failure := newProblem(http.StatusUnauthorized, "unauthorized", "%v", err)
 		failure.header = http.Header{"Www-Authenticate": {"Voltra, Voltra-Grant, Bearer"}}

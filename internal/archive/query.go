@@ -2,8 +2,10 @@ package archive
 
 import (
 	"encoding/base64"
+	"math"
 	"slices"
 
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/payment"
 )
@@ -95,4 +97,13 @@ func (a *Archive) readPage(query Query) (*statement.Page, error) {
 
 func encodeCursor(next position) string {
 	return base64.RawURLEncoding.EncodeToString(next.appendEncoded(nil))
+}
+
+// NewSignerCheck returns the test for the signing key of account in the newest archived snapshot (R26), or ErrLoading.
+func (a *Archive) NewSignerCheck(account payment.Address) (func(key payment.Address) bool, error) {
+	keys := a.view.Load().keys
+	if keys == nil {
+		return nil, ErrLoading
+	}
+	return func(key payment.Address) bool { return keys.IsSigner(&account, lane.NoIndex, &key, math.MaxUint32) }, nil
 }

@@ -35,8 +35,8 @@ var errMalformedAuthorization = errors.New("an account's history needs the Autho
 type Account struct {
 	Network payment.NetworkID
 	Address payment.Address
-	// Signer is its present signing key.
-	Signer [32]byte
+	// IsSigner reports whether key is its present signing key (R26).
+	IsSigner func(key payment.Address) bool
 }
 
 // Authorization is the Authorization header of one request, and the key that decrypts its response.
@@ -55,7 +55,11 @@ func getSignedText(network payment.NetworkID, address payment.Address, expiresAt
 
 // NewAccountCredential grants access to the history of address, whose signing key is signerSeed. Whoever replays one of its headers cannot decrypt the response.
 func NewAccountCredential(network payment.NetworkID, address payment.Address, signerSeed [32]byte) Credential {
-	return newSigningCredential(network, address, signerSeed, schemeAccount+" ")
+	prefix := schemeAccount + " "
+	if signer := payment.NewKey(signerSeed).GetAddress(); signer != address {
+		prefix += fmt.Sprintf("%x.", signer[:])
+	}
+	return newSigningCredential(network, address, signerSeed, prefix)
 }
 
 func newSigningCredential(network payment.NetworkID, address payment.Address, seed [32]byte, headerPrefix string) Credential {
@@ -91,6 +95,15 @@ func ReadToken(path string) (string, error) {
 	return token, nil
 }
 
+// cutSigner removes the optional first field of the value of an Authorization header. No expiry has as many digits.
+func cutSigner(value string, defaultSigner payment.Address) (signer payment.Address, rest string) {
+	field, rest, _ := strings.Cut(value, ".")
+	if key, err := hex.DecodeString(field); err == nil && len(key) == len(signer) {
+		return payment.Address(key), rest
+	}
+	return defaultSigner, value
+}
+
 // VerifyAuthorization checks that an Authorization header grants access to the history of account. An empty operatorToken matches nothing.
 // The caller must pass its response through EncryptResponse.
 func VerifyAuthorization(header, target string, account Account, operatorToken string, now time.Time) (err error) {
@@ -101,9 +114,13 @@ func VerifyAuthorization(header, target string, account Account, operatorToken s
 		}
 		return nil
 	}
-	key := account.Signer[:]
+	signer, value := cutSigner(value, account.Address)
+	if !account.IsSigner(signer) {
+		return fmt.Errorf("the key %s is not the present key of account %s", signer, account.Address)
+	}
+	key := signer[:]
 	if strings.EqualFold(scheme, schemeGrant) {
-		if key, value, err = verifyGrant(value, account, now); err != nil {
+		if key, value, err = verifyGrant(value, account, signer, now); err != nil {
 			return err
 		}
 	} else if !strings.EqualFold(scheme, schemeAccount) {

@@ -4,13 +4,17 @@ import { type Bytes, concatenateBytes, decodeBase64, decodeHex, encodeHex, encod
 import type { Network } from "./network.js";
 import { Key } from "./payment.js";
 
-const GRANT_PATTERN = /^voltra-grant:([0-9a-f]{64})\.(\w+)\.(\d{1,12})\.([0-9a-f]{64})\.([0-9a-f]{128})$/;
+const GRANT_PATTERN = /^voltra-grant:([0-9a-f]{64})\.(\w+)\.(\d{1,12})\.([0-9a-f]{64})\.([0-9a-f]{128})\.([0-9a-f]{64})$/;
 const SIGNATURE_LIFETIME_SECONDS = 300;
 /** HPKE (RFC 9180) in base mode, with X25519, HKDF-SHA256 and AES-128-GCM. */
 const KEM_SUITE = concatenateBytes(encodeText("KEM"), [0, 32]);
 const HPKE_SUITE = concatenateBytes(encodeText("HPKE"), [0, 32, 0, 1, 0, 1]);
 const HPKE_INFO = encodeText("voltra/history/2");
 const ZERO_SALT = new Uint8Array(32);
+
+function encodePublicKey(key: Key): string {
+  return encodeHex(decodeAddress(key.address));
+}
 
 async function computeHmac(key: Bytes, ...parts: (Bytes | number[])[]): Promise<Bytes> {
   const imported = await crypto.subtle.importKey("raw", key, { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
@@ -47,16 +51,16 @@ export class ReadAccess {
 
   /** Returns the access of the account's present signing key. Pass address if that key was replaced. */
   static useKey(network: Network, key: Key, address = key.address): ReadAccess {
-    return new ReadAccess(network.id, encodeAddress(decodeAddress(address)), key, "Voltra ");
+    return new ReadAccess(network.id, encodeAddress(decodeAddress(address)), key, `Voltra ${encodePublicKey(key)}.`);
   }
 
   /** Returns the access that a result of createReadGrant, or the file of `voltra statement grant`, gives. */
   static async parseGrant(network: Network, text: string): Promise<ReadAccess> {
-    const [, networkId, address, expiresAt, seed, signature] = GRANT_PATTERN.exec(text.trim()) ?? [];
+    const [, networkId, address, expiresAt, seed, signature, signer] = GRANT_PATTERN.exec(text.trim()) ?? [];
     if (networkId === undefined) throw new RangeError("the text is no read grant, or is incomplete");
     if (networkId !== network.id) throw new RangeError(`the read grant is for the network ${networkId}, expected ${network.id}`);
     const reader = await Key.importSeed(decodeHex(seed!, 32, "seed"));
-    return new ReadAccess(networkId, encodeAddress(decodeAddress(address!)), reader, `Voltra-Grant ${expiresAt}.${encodeHex(decodeAddress(reader.address))}.${signature}.`);
+    return new ReadAccess(networkId, encodeAddress(decodeAddress(address!)), reader, `Voltra-Grant ${signer}.${expiresAt}.${encodePublicKey(reader)}.${signature}.`);
   }
 
   /** Authorizes one request. target is its path, from /v1/archive on, with its query. */
@@ -75,6 +79,6 @@ export class ReadAccess {
 export async function createReadGrant(network: Network, key: Key, expiresAt: number, address = key.address): Promise<string> {
   if (!Number.isSafeInteger(expiresAt) || expiresAt < 0 || expiresAt >= 1e12) throw new RangeError("expiresAt must be in whole Unix seconds");
   const [seed, account] = [crypto.getRandomValues(new Uint8Array(32)), encodeAddress(decodeAddress(address))];
-  const signature = await key.signText("grant/1", `${network.id} ${account} ${expiresAt} ${encodeHex(decodeAddress((await Key.importSeed(seed)).address))}`);
-  return `voltra-grant:${network.id}.${account}.${expiresAt}.${encodeHex(seed)}.${signature}`;
+  const signature = await key.signText("grant/1", `${network.id} ${account} ${expiresAt} ${encodePublicKey(await Key.importSeed(seed))}`);
+  return `voltra-grant:${network.id}.${account}.${expiresAt}.${encodeHex(seed)}.${signature}.${encodePublicKey(key)}`;
 }

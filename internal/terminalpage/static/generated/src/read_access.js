@@ -1,12 +1,15 @@
 import { decodeAddress, encodeAddress } from "./address.js";
 import { concatenateBytes, decodeBase64, decodeHex, encodeHex, encodeText } from "./bytes.js";
 import { Key } from "./payment.js";
-const GRANT_PATTERN = /^voltra-grant:([0-9a-f]{64})\.(\w+)\.(\d{1,12})\.([0-9a-f]{64})\.([0-9a-f]{128})$/;
+const GRANT_PATTERN = /^voltra-grant:([0-9a-f]{64})\.(\w+)\.(\d{1,12})\.([0-9a-f]{64})\.([0-9a-f]{128})\.([0-9a-f]{64})$/;
 const SIGNATURE_LIFETIME_SECONDS = 300;
 const KEM_SUITE = concatenateBytes(encodeText("KEM"), [0, 32]);
 const HPKE_SUITE = concatenateBytes(encodeText("HPKE"), [0, 32, 0, 1, 0, 1]);
 const HPKE_INFO = encodeText("voltra/history/2");
 const ZERO_SALT = new Uint8Array(32);
+function encodePublicKey(key) {
+    return encodeHex(decodeAddress(key.address));
+}
 async function computeHmac(key, ...parts) {
     const imported = await crypto.subtle.importKey("raw", key, { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
     return new Uint8Array(await crypto.subtle.sign("HMAC", imported, concatenateBytes(...parts)));
@@ -38,16 +41,16 @@ export class ReadAccess {
         this.headerPrefix = headerPrefix;
     }
     static useKey(network, key, address = key.address) {
-        return new ReadAccess(network.id, encodeAddress(decodeAddress(address)), key, "Voltra ");
+        return new ReadAccess(network.id, encodeAddress(decodeAddress(address)), key, `Voltra ${encodePublicKey(key)}.`);
     }
     static async parseGrant(network, text) {
-        const [, networkId, address, expiresAt, seed, signature] = GRANT_PATTERN.exec(text.trim()) ?? [];
+        const [, networkId, address, expiresAt, seed, signature, signer] = GRANT_PATTERN.exec(text.trim()) ?? [];
         if (networkId === undefined)
             throw new RangeError("the text is no read grant, or is incomplete");
         if (networkId !== network.id)
             throw new RangeError(`the read grant is for the network ${networkId}, expected ${network.id}`);
         const reader = await Key.importSeed(decodeHex(seed, 32, "seed"));
-        return new ReadAccess(networkId, encodeAddress(decodeAddress(address)), reader, `Voltra-Grant ${expiresAt}.${encodeHex(decodeAddress(reader.address))}.${signature}.`);
+        return new ReadAccess(networkId, encodeAddress(decodeAddress(address)), reader, `Voltra-Grant ${signer}.${expiresAt}.${encodePublicKey(reader)}.${signature}.`);
     }
     async authorizeRequest(target) {
         const { privateKey, publicKey } = (await crypto.subtle.generateKey("X25519", false, ["deriveBits"]));
@@ -63,6 +66,6 @@ export async function createReadGrant(network, key, expiresAt, address = key.add
     if (!Number.isSafeInteger(expiresAt) || expiresAt < 0 || expiresAt >= 1e12)
         throw new RangeError("expiresAt must be in whole Unix seconds");
     const [seed, account] = [crypto.getRandomValues(new Uint8Array(32)), encodeAddress(decodeAddress(address))];
-    const signature = await key.signText("grant/1", `${network.id} ${account} ${expiresAt} ${encodeHex(decodeAddress((await Key.importSeed(seed)).address))}`);
-    return `voltra-grant:${network.id}.${account}.${expiresAt}.${encodeHex(seed)}.${signature}`;
+    const signature = await key.signText("grant/1", `${network.id} ${account} ${expiresAt} ${encodePublicKey(await Key.importSeed(seed))}`);
+    return `voltra-grant:${network.id}.${account}.${expiresAt}.${encodeHex(seed)}.${signature}.${encodePublicKey(key)}`;
 }
