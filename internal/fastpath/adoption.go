@@ -5,6 +5,7 @@ import (
 
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/snow"
 )
 
 // adoptBatches precedes each round. It ends the verification of the batches that enough of the sample already holds (R21).
@@ -24,6 +25,19 @@ func (e *Engine) adoptBatches() {
 			}
 		}
 	}
+}
+
+// listReceivedChains returns the chains that received batches extend. A complete sample needs alpha preferences for a first vote, and so gets none.
+func (e *Engine) listReceivedChains() (chains []snow.ReceivedChain) {
+	for _, epoch := range e.epochs {
+		for laneIndex := range epoch.lanes {
+			live := &epoch.lanes[laneIndex]
+			if count := len(live.listNextHashes()); count > 0 && !e.voter.IsFrozen(epoch.number) && !e.config.Members.Parameters.IsSampleComplete() {
+				chains = append(chains, snow.ReceivedChain{Epoch: epoch.number, Lane: laneIndex, Length: len(live.chain.GetBatches()) + count})
+			}
+		}
+	}
+	return chains
 }
 
 // listNextHashes returns the chain hashes of the received batches that extend the chain without a gap.

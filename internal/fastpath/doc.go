@@ -28,6 +28,9 @@
 //     third of the sample wait in queues. Their traffic would otherwise sustain the congestion. This also holds for
 //     stalled rounds. A delay that is steady for 1.5 s without loss is a longer route, and slows nothing.
 //
+// Above 128 validators, a round sends its status before it decides any batch, and makes payments final while the answers travel.
+// The status also names the batches that are received and not verified yet, so their verification delays no vote.
+//
 // A round first adopts the unverified batches that enough of the sample holds (adoption.go), so a slow processor
 // delays a validator's votes by a few rounds at most.
 //

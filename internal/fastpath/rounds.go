@@ -2,6 +2,7 @@ package fastpath
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/peerhealth"
@@ -29,7 +30,9 @@ type roundState struct {
 	isPermitted bool
 	// mayDecide permits one call of decideBatches after each round.
 	mayDecide bool
-	ranAt     time.Time
+	// isUnfinished means that finishRound has yet to follow the latest round.
+	isUnfinished bool
+	ranAt        time.Time
 	// medianReadyAt is when half of the batches of the permitted round became ready, or zero.
 	medianReadyAt time.Time
 	refreshedAt   time.Time
@@ -48,12 +51,15 @@ func (e *Engine) handleStatus(now time.Time, from protocol.ValidatorIndex, messa
 	if !isValid {
 		return
 	}
+	if from == e.config.Self {
+		e.finishRound(now)
+	}
 	e.detector.RecordStatus(now, from, header.ObservesOutage)
 	e.env.OnStatus(now, from, header)
 	switch rounds := &e.rounds; {
 	case rounds.isPermitted && e.isRoundReady(now):
 		e.runRound(now)
-	case !rounds.isPermitted && rounds.mayDecide && e.env.GetNextTickTime().Sub(now) >= minDecisionLead && e.voter.IsDecisionReady():
+	case !rounds.isPermitted && !rounds.isUnfinished && rounds.mayDecide && e.env.GetNextTickTime().Sub(now) >= minDecisionLead && e.voter.IsDecisionReady():
 		e.decideBatches(now)
 	}
 }
@@ -124,14 +130,35 @@ func (e *Engine) getRoundTimeout() time.Duration {
 }
 
 func (e *Engine) runRound(now time.Time) {
+	e.finishRound(now)
 	rounds := &e.rounds
-	rounds.isPermitted, rounds.mayDecide, rounds.ranAt, rounds.medianReadyAt = false, true, now, time.Time{}
+	rounds.isPermitted, rounds.mayDecide, rounds.isUnfinished, rounds.ranAt, rounds.medianReadyAt = false, true, true, now, time.Time{}
 	e.adoptBatches()
-	e.voter.Step()
+	isSplit := e.sampleRoute != nil
+	if isSplit {
+		e.voter.StepWithoutDecisions()
+	} else {
+		e.voter.Step()
+	}
 	e.env.DriveCheckpoint(now, e.assessEpoch(now))
 	e.LogVotes()
-	e.sendStatus(now)
-	e.relayBatches(now)
+	isSent := e.sendStatus(now)
+	if e.relayBatches(now); !isSplit || !isSent {
+		e.finishRound(now)
+	}
+}
+
+// finishRound does the work of a round that no other validator waits for. In a large network it runs when the
+// status has left, which the copy for this validator shows. The answers to that status are then tens of milliseconds away.
+func (e *Engine) finishRound(now time.Time) {
+	rounds := &e.rounds
+	if !rounds.isUnfinished {
+		return
+	}
+	if rounds.isUnfinished = false; e.sampleRoute != nil {
+		e.voter.DecideBatches()
+		e.LogDecisions()
+	}
 	e.config.Attestor.Tick(now)
 	e.gateway.SetVerificationDelay(e.MeasureVerificationDelay(now) + e.measureSealingPause(now))
 	e.gateway.RecordOutage(now, e.detector.GetCondition() == peerhealth.RoundsFailing)
@@ -139,27 +166,34 @@ func (e *Engine) runRound(now time.Time) {
 }
 
 // sendStatus answers every lease. The status waits for the confidences behind it to be durable (R4).
-func (e *Engine) sendStatus(now time.Time) {
+func (e *Engine) sendStatus(now time.Time) (isSent bool) {
 	isRefresh := e.isRefreshDue(now)
 	header := e.env.BuildStatusHeader(now)
 	header.IsRefresh, header.Salt, header.RepeatMillis = isRefresh, e.drawSalt(), e.rounds.advanceRepeatWindow(now)
 	header.ObservesOutage = e.detector.ObservesOutage()
 	status := e.voter.BuildStatus(header, min(statusTargetBytes, e.countBytesBesideShard()))
+	status.Received = e.listReceivedChains()
 	firstEpoch, lastEpoch := e.epochs[0].number, e.epochs[1].number
 	switch {
 	case isRefresh:
 		e.rounds.refreshedAt = now
+	case len(status.Received) > 0:
 	case len(status.Lanes) == 0:
-		return
+		return false
 	default:
 		firstEpoch, lastEpoch = status.Lanes[0].Epoch, status.Lanes[len(status.Lanes)-1].Epoch
 	}
 	if e.env.OmitsStatuses(now, e.epochs[1].openedAt) {
-		return
+		return false
 	}
 	message := status.Encode()
 	e.rounds.statusBytes = len(message)
-	e.config.Actions.SendAfterSync(message, e.leases.GetLessees(firstEpoch, lastEpoch)...)
+	lessees := e.leases.GetLessees(firstEpoch, lastEpoch)
+	if _, isLessee := slices.BinarySearch(lessees, e.config.Self); !isLessee {
+		lessees = append(slices.Clip(lessees), e.config.Self)
+	}
+	e.config.Actions.SendAfterSync(message, lessees...)
+	return true
 }
 
 // advanceRepeatWindow records a round, and returns StatusHeader.RepeatMillis for its status.

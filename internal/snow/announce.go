@@ -198,7 +198,7 @@ func (v *Voter) buildClaims(chain *laneState, isRefresh bool, listed *laneExcept
 			if isActive || isRefresh || height == 0 || claims[height-1].Confidence == batch.confidence {
 				claim.Confidence = batch.confidence
 			}
-		case isActive && batch.hasAnnouncedLastRound && v.isClosed(batch): // Only a receiver that has lost that status needs this one.
+		case isActive && batch.hasAnnouncedLastRound && (v.isClosed(batch) || batch.isDecisionDeferred): // Only a receiver that has lost that status needs this one.
 			listed.inactive, batch.refreshCount = append(listed.inactive, v.measureClaim(batch, claim)), 0
 		case isActive:
 			next := v.measureClaim(batch, claim)

@@ -1,6 +1,7 @@
 package snow
 
 import (
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -34,6 +35,8 @@ type memberState struct {
 	boundLength uint16
 	// claimedLength is the longest chain that the member has claimed while this validator's was shorter.
 	claimedLength uint16
+	// receivedLength is the greatest ReceivedChain.Length of the member.
+	receivedLength uint16
 	// forkLength is the length at which the member's chain hash differed, or 0.
 	forkLength uint16
 	// lockedLength ends at the last batch that the member has locked before a chain hash bound it.
@@ -49,14 +52,11 @@ type memberState struct {
 // groupSections puts the sender of a status into a group for each of its sections.
 func (v *Voter) groupSections(status queuedStatus, reader wire.Reader) {
 	parsed := section{salt: status.salt}
-	for remaining := len(v.epochs) * v.config.LaneCount; remaining > 0 && reader.CountRemaining() > 0; remaining-- {
-		parsed.read(&reader, status.applied)
-		epoch := v.findEpoch(parsed.epoch)
-		if reader.HasFailed() || epoch == nil || parsed.lane >= len(epoch.lanes) {
-			continue
+	for remaining := len(v.epochs) * v.config.LaneCount; hasSection(&reader); remaining-- {
+		if parsed.read(&reader, status.applied); reader.HasFailed() || remaining == 0 {
+			return
 		}
-		// R1: only the epoch's sample counts.
-		if position, isMember := epoch.sample.FindPosition(status.from); isMember {
+		if epoch, position := v.findMember(status.from, parsed.epoch, parsed.lane); epoch != nil {
 			chain := &epoch.lanes[parsed.lane]
 			if !epoch.isCertified { // Its locks still matter to reads until its checkpoint is applied.
 				chain.groupSection(position, &parsed)
@@ -66,6 +66,23 @@ func (v *Voter) groupSections(status queuedStatus, reader wire.Reader) {
 			}
 		}
 	}
+	for remaining := len(v.epochs) * v.config.LaneCount; remaining > 0 && reader.CountRemaining() > 0; remaining-- {
+		received := readReceivedChain(&reader, status.applied)
+		if epoch, position := v.findMember(status.from, received.Epoch, received.Lane); epoch != nil && !reader.HasFailed() {
+			member := &epoch.lanes[received.Lane].members[position]
+			member.receivedLength = max(member.receivedLength, uint16(received.Length))
+		}
+	}
+}
+
+// findMember returns the position of from in the sample of a live epoch with that lane, or a nil epoch. Only that sample counts (R1).
+func (v *Voter) findMember(from protocol.ValidatorIndex, epochNumber uint64, laneIndex int) (*epochState, int) {
+	if epoch := v.findEpoch(epochNumber); epoch != nil && laneIndex < len(epoch.lanes) {
+		if position, isMember := epoch.sample.FindPosition(from); isMember {
+			return epoch, position
+		}
+	}
+	return nil, 0
 }
 
 func (l *laneState) groupSection(position int, parsed *section) {

@@ -5,9 +5,9 @@
 // Rivals compete at confidence 0. A validator prefers a rival that much of its sample has voted for. Without one, it
 // prefers a rival that a large majority prefers, and otherwise the one with the lowest ID (preference.go).
 //
-// Above 128 validators, an entry without a known rival gets its first vote from a majority of preferences, unless a
-// quarter of the sample holds a batch that this validator lacks. Validators that do know the rival then prefer the same
-// entry. Once a validator has voted for one rival, it votes for no other. If the votes stay divided, the checkpoint
+// Above 128 validators, an entry without a known rival gets its first vote once a majority prefers it or has received its
+// batch, unless a quarter of the sample holds a batch that this validator lacks. Validators that do know the rival then
+// prefer the same entry. Once a validator has voted for one rival, it votes for no other. If the votes stay divided, the checkpoint
 // decides.
 //
 // # Statuses

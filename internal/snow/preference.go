@@ -3,6 +3,7 @@ package snow
 import (
 	"bytes"
 	"cmp"
+	"math"
 
 	"voltra.dev/voltra/internal/lane"
 )
@@ -57,17 +58,17 @@ func (v *Voter) choosePreference(coin *coinState) *lane.Payment {
 // hiddenBatchPercent hold a batch that this validator lacks. That batch can have a rival, as in an even split.
 const uncontestedPercent, hiddenBatchPercent = 51, 25
 
-// computeFirstVoteCount returns how many members must prefer an entry without a known rival before it gets a vote.
+// computeFirstVoteCount returns how many members must prefer or have received an entry without a known rival for a vote short of alpha preferences.
 // Safety assumes nothing about this step (R3). With alpha, the members that decode a batch one round late would cost it a round.
 func (v *Voter) computeFirstVoteCount() int {
 	parameters := v.config.Parameters
 	if parameters.IsSampleComplete() {
-		return parameters.Alpha
+		return math.MaxInt
 	}
 	for _, epoch := range v.epochs {
 		for index := range epoch.lanes {
-			if !epoch.isFrozen && 100*epoch.lanes[index].countMembersAhead() > hiddenBatchPercent*parameters.SampleSize {
-				return parameters.Alpha
+			if !epoch.isFrozen && 100*epoch.lanes[index].countReceiversAhead() > hiddenBatchPercent*parameters.SampleSize {
+				return math.MaxInt
 			}
 		}
 	}
@@ -77,6 +78,30 @@ func (v *Voter) computeFirstVoteCount() int {
 func (l *laneState) countMembersAhead() (count int) {
 	for position := range l.members {
 		if int(l.members[position].claimedLength) > len(l.batches) {
+			count++
+		}
+	}
+	return count
+}
+
+// getLengthAhead returns the greatest length that the member has claimed beyond this validator's chain, or has received.
+func (m *memberState) getLengthAhead() int { return int(max(m.claimedLength, m.receivedLength)) }
+
+// countReceiversAhead is countMembersAhead with the batches that the members have not verified yet.
+func (l *laneState) countReceiversAhead() (count int) {
+	for position := range l.members {
+		if l.members[position].getLengthAhead() > len(l.batches) {
+			count++
+		}
+	}
+	return count
+}
+
+// countReceivers returns how many members have received the open batch, and have made no counted claim about it.
+// They stand for preferences where no rival is known, so that the verification of a batch overlaps its first round.
+func (b *batchState) countReceivers() (count int) {
+	for position, member := range b.epoch.lanes[b.Lane].members {
+		if b.answers.confidences[position] == None && member.forkLength == 0 && member.getLengthAhead() > b.Height {
 			count++
 		}
 	}
@@ -98,7 +123,7 @@ const marginPercent = 8
 func (v *Voter) isFarAhead(coin *coinState, entry coinEntry, held *heldPayments) bool {
 	parameters := v.config.Parameters
 	if parameters.IsSampleComplete() ||
-		100*entry.state.tally.countAtLeast(Preferred) <= (uncontestedPercent-marginPercent)*parameters.SampleSize {
+		100*(entry.state.tally.countAtLeast(Preferred)+entry.batch.receiverCount) <= (uncontestedPercent-marginPercent)*parameters.SampleSize {
 		return false
 	}
 	if !held.isKnown {
@@ -129,7 +154,7 @@ func (v *Voter) findHeldPayments(coin *coinState) heldPayments {
 // countHolders includes the members that claimed the open batch before this validator had it.
 func (b *batchState) countHolders() (count int) {
 	for position, member := range b.epoch.lanes[b.Lane].members {
-		if b.answers.confidences[position] != None || int(member.claimedLength) > b.Height {
+		if b.answers.confidences[position] != None || member.getLengthAhead() > b.Height {
 			count++
 		}
 	}
@@ -137,8 +162,8 @@ func (b *batchState) countHolders() (count int) {
 }
 
 // advanceUncontested is advanceConfidence for a batch or an entry without a known rival.
-func (v *Voter) advanceUncontested(counted *tally, mine Confidence, mayRise bool) Confidence {
-	if mayRise && mine == Preferred && counted.countAtLeast(Preferred) >= v.firstVoteCount {
+func (v *Voter) advanceUncontested(batch *batchState, counted *tally, mine Confidence, mayRise bool) Confidence {
+	if mayRise && mine == Preferred && counted.countAtLeast(Preferred)+batch.receiverCount >= v.firstVoteCount {
 		mine = Voted
 	}
 	return counted.advanceConfidence(v.config.Parameters, mine, mayRise)

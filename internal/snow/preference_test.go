@@ -23,6 +23,38 @@ func TestFirstVoteWithoutARivalNeedsAMajority(t *testing.T) {
 	f.expectConfidence(batch, 0, Voted)
 }
 
+// countReceipts makes the first memberCount members announce that they have received batch.
+func (f *fixture) countReceipts(memberCount int, batch *lane.Batch) {
+	status := Status{Received: []ReceivedChain{{Epoch: batch.Epoch, Lane: batch.Lane, Length: batch.Height + 1}}}
+	for _, member := range f.sample.Members[:memberCount] {
+		f.CountStatus(member, status.Encode())
+	}
+}
+
+func TestReceivedBatchCountsTowardTheFirstVoteOnly(t *testing.T) {
+	for memberCount, expected := range map[int]Confidence{majorityCount - 1: Preferred, majorityCount: Voted, testParameters.SampleSize: Voted} {
+		f := newFixture(t)
+		batch := f.addBatch(openEpoch, 0, createPayment(1, 1))
+		f.countReceipts(memberCount, batch)
+		f.deliverAnswers(2, batch, Preferred)
+		f.Step()
+		f.expectConfidence(batch, 0, expected)
+	}
+}
+
+func TestReceivedBatchGivesNoVoteWhileARivalIsKnownOrPossible(t *testing.T) {
+	for _, isRivalKnown := range []bool{false, true} {
+		f := newFixture(t)
+		batch, rival := f.addBatch(openEpoch, 0, createPayment(1, 0)), f.createBatch(openEpoch, 1, createPayment(1, 1))
+		if f.countReceipts(3, rival); isRivalKnown {
+			f.AddBatch(rival)
+		}
+		f.countReceipts(testParameters.SampleSize, batch)
+		f.Step()
+		f.expectConfidence(batch, 0, Preferred)
+	}
+}
+
 func TestFirstVoteWithACompleteSampleNeedsAlpha(t *testing.T) {
 	f, complete := newFixture(t), testParameters
 	complete.ValidatorCount, f.config.Parameters = complete.SampleSize, &complete

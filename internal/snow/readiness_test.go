@@ -161,3 +161,17 @@ func TestDecideBatchesChangesNoStatus(t *testing.T) {
 	}
 	require.Equal(t, statuses[0], statuses[1])
 }
+
+func TestStepWithoutDecisionsLeavesOnlyTheLastRoundToDecideBatches(t *testing.T) {
+	f := newFixture(t)
+	last := f.addBatch(openEpoch, 0, createPayment(1, 0))
+	f.raiseToLastRound(last)
+	young := f.addBatch(openEpoch, 1, createPayment(2, 0))
+	f.countAnswers(testParameters.Alpha, last, testBeta-1)
+	f.countAnswers(testParameters.Alpha, young, Preferred)
+	f.StepWithoutDecisions()
+	require.Empty(t, f.decided)
+	f.expectConfidence(young, 0, Voted)
+	f.DecideBatches()
+	require.Equal(t, []payment.ID{last.Payments[0].ID}, f.decided)
+}

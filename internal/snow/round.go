@@ -19,7 +19,13 @@ const overtakenTicks = 8
 
 // Step runs the rounds on the answers counted so far. The caller invokes it at most once a tick while it votes.
 // This package counts ticks by these calls, so its durations grow when the rounds wait for a slow network.
-func (v *Voter) Step() {
+func (v *Voter) Step() { v.stepEpochs(false) }
+
+// StepWithoutDecisions is Step, but leaves the batches in their last round to DecideBatches.
+// Nobody waits for a status with their decision, and making their payments final is most of the time of a round.
+func (v *Voter) StepWithoutDecisions() { v.stepEpochs(true) }
+
+func (v *Voter) stepEpochs(defersDecisions bool) {
 	v.countInbox()
 	v.inbox.resetBounds()
 	v.tick++
@@ -28,7 +34,9 @@ func (v *Voter) Step() {
 		for index := range epoch.lanes {
 			chain := &epoch.lanes[index]
 			for _, batch := range chain.batches[chain.firstOpen:] {
-				v.recountEntries(batch)
+				if v.recountEntries(batch); batch.confidence == Preferred || batch.openCount > 0 {
+					batch.receiverCount = batch.countReceivers()
+				}
 			}
 		}
 	}
@@ -47,7 +55,10 @@ func (v *Voter) Step() {
 		for index := range epoch.lanes {
 			chain := &epoch.lanes[index]
 			for _, batch := range chain.batches[chain.firstOpen:] {
-				if v.stepBatch(batch); batch.hasNewLock {
+				if batch.isDecisionDeferred = defersDecisions && batch.confidence == v.beta-1 && v.canDecide(batch); !batch.isDecisionDeferred {
+					v.stepBatch(batch)
+				}
+				if batch.hasNewLock {
 					v.measureLocks(batch)
 				}
 				if v.isClosed(batch) {
@@ -69,13 +80,10 @@ func (v *Voter) DecideBatches() {
 	v.inbox.resetBounds()
 	v.tick++ // The changes count as those of the next Step, so that as many statuses repeat them.
 	for _, epoch := range v.epochs {
-		if epoch.isFrozen {
-			continue
-		}
 		for index := range epoch.lanes {
 			chain := &epoch.lanes[index]
 			for _, batch := range chain.batches[chain.firstOpen:] {
-				if batch.confidence < v.beta && batch.tally.advanceConfidence(v.config.Parameters, batch.confidence, true) == v.beta {
+				if batch.isDecisionDeferred = false; v.canDecide(batch) {
 					v.recountEntries(batch)
 					v.stepBatch(batch)
 				}
@@ -83,6 +91,11 @@ func (v *Voter) DecideBatches() {
 		}
 	}
 	v.tick--
+}
+
+// canDecide reports whether the answers decide an undecided batch of an epoch that is not frozen.
+func (v *Voter) canDecide(batch *batchState) bool {
+	return batch.confidence < v.beta && !batch.epoch.isFrozen && batch.tally.advanceConfidence(v.config.Parameters, batch.confidence, true) == v.beta
 }
 
 // stepBatch advances the entries of a batch that have no rival.
@@ -96,7 +109,7 @@ func (v *Voter) stepBatch(batch *batchState) {
 	}
 	next := batch.confidence
 	if next < v.beta {
-		next = v.limitRise(batch, next, v.advanceUncontested(&batch.tally, next, mayRise))
+		next = v.limitRise(batch, next, v.advanceUncontested(batch, &batch.tally, next, mayRise))
 	}
 	laggingCount, slowest := 0, next
 	for _, entry := range batch.entries {
@@ -104,7 +117,7 @@ func (v *Voter) stepBatch(batch *batchState) {
 			continue
 		}
 		current := max(entry.confidence, Preferred)
-		v.setConfidence(batch, entry, v.limitRise(batch, current, v.advanceUncontested(&entry.tally, current, mayRise)))
+		v.setConfidence(batch, entry, v.limitRise(batch, current, v.advanceUncontested(batch, &entry.tally, current, mayRise)))
 		if entry.confidence < next {
 			laggingCount, slowest = laggingCount+1, min(slowest, entry.confidence)
 		}

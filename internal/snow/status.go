@@ -18,9 +18,13 @@ import (
 //	uvarint   the chain length, at least 1
 //	12 bytes  the salted chain hash at that length, unless it is omitted
 //	bytes     the claims, as claims.go describes
+//
+// receivedMarker can follow, and then the first byte and the length of each ReceivedChain.
 const (
 	openEpochFlag = 0x80
 	omitsHashFlag = 0x40
+	// receivedMarker starts no valid section.
+	receivedMarker = "\x00\x00\x00"
 )
 
 // StatusHeader is the part of a status that is not about entries.
@@ -73,10 +77,18 @@ type LaneStatus struct {
 	LockCorrection int
 }
 
+// ReceivedChain says that the sender has received a chain of Length batches, whose last ones wait for their verification.
+// It is no claim, and affects only the time of a first vote.
+type ReceivedChain struct {
+	Epoch        uint64
+	Lane, Length int
+}
+
 // Status is a validator's answer to every lease.
 type Status struct {
 	StatusHeader
-	Lanes []LaneStatus
+	Lanes    []LaneStatus
+	Received []ReceivedChain
 }
 
 // Encode returns the status as a message.
@@ -96,7 +108,7 @@ func (s *Status) Encode() []byte {
 	var claims []byte
 	for index := range s.Lanes {
 		section := &s.Lanes[index]
-		tag, chainHash := byte(section.Lane)|byte(section.Epoch-s.Applied-1)*openEpochFlag, section.ChainHash[:]
+		tag, chainHash := encodeLane(s.Applied, section.Epoch, section.Lane), section.ChainHash[:]
 		if section.OmitsHash {
 			tag, chainHash = tag|omitsHashFlag, nil
 		}
@@ -107,7 +119,36 @@ func (s *Status) Encode() []byte {
 		claims = encodeClaims(claims, section.Claims)
 		message = wire.AppendBytes(message, claims)
 	}
+	if len(s.Received) > 0 {
+		message = append(message, receivedMarker...)
+	}
+	for _, received := range s.Received {
+		message = wire.AppendUvarint(append(message, encodeLane(s.Applied, received.Epoch, received.Lane)), received.Length)
+	}
 	return message
+}
+
+func encodeLane(applied, epoch uint64, laneIndex int) byte {
+	return byte(laneIndex) | byte(epoch-applied-1)*openEpochFlag
+}
+
+func decodeLane(applied uint64, tag byte) (epoch uint64, laneIndex int) {
+	return applied + 1 + uint64(tag/openEpochFlag), int(tag % omitsHashFlag)
+}
+
+// hasSection reports whether a section follows. If receivedMarker follows instead, it reads that.
+func hasSection(reader *wire.Reader) bool {
+	if ahead := *reader; ahead.CountRemaining() > len(receivedMarker) && string(ahead.ReadFixed(len(receivedMarker))) == receivedMarker {
+		*reader = ahead
+		return false
+	}
+	return reader.CountRemaining() > 0
+}
+
+func readReceivedChain(reader *wire.Reader, applied uint64) (received ReceivedChain) {
+	received.Epoch, received.Lane = decodeLane(applied, reader.ReadUint8())
+	received.Length = reader.ReadInt(lane.MaxHeight)
+	return received
 }
 
 // section is a LaneStatus whose claims are not decoded yet.
@@ -144,7 +185,8 @@ func readStatusHeader(reader *wire.Reader) StatusHeader {
 
 func (s *section) read(reader *wire.Reader, applied uint64) {
 	tag := reader.ReadUint8()
-	s.epoch, s.lane, s.chainHash = applied+1+uint64(tag/openEpochFlag), int(tag%omitsHashFlag), nil
+	s.epoch, s.lane = decodeLane(applied, tag)
+	s.chainHash = nil
 	if s.length, s.lockCorrection = reader.ReadInt(lane.MaxHeight), 0; s.length == 0 {
 		zigzag := reader.ReadInt(2 * lane.MaxHeight)
 		if s.lockCorrection, s.length = zigzag>>1^-(zigzag&1), reader.ReadInt(lane.MaxHeight); zigzag == 0 || s.length == 0 {
@@ -164,7 +206,7 @@ func DecodeStatus(message []byte) (*Status, error) {
 		return nil, wire.ErrMalformed
 	}
 	status := &Status{StatusHeader: readStatusHeader(&reader)}
-	for reader.CountRemaining() > 0 {
+	for hasSection(&reader) {
 		var parsed section
 		if parsed.read(&reader, status.Applied); reader.HasFailed() || len(status.Lanes) == 2*lane.MaxLaneCount {
 			return nil, wire.ErrMalformed
@@ -176,6 +218,9 @@ func DecodeStatus(message []byte) (*Status, error) {
 			return nil, wire.ErrMalformed
 		}
 		status.Lanes = append(status.Lanes, decoded)
+	}
+	for reader.CountRemaining() > 0 && len(status.Received) < 2*lane.MaxLaneCount {
+		status.Received = append(status.Received, readReceivedChain(&reader, status.Applied))
 	}
 	return status, reader.Finish()
 }

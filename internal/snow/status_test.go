@@ -88,6 +88,7 @@ func TestStatusRoundTrips(t *testing.T) {
 		}
 		status.Lanes = append(status.Lanes, section)
 	}
+	status.Received = []ReceivedChain{{Epoch: 301, Lane: 0, Length: 1}, {Epoch: 302, Lane: 63, Length: 300}}
 	if decoded, err := DecodeStatus(status.Encode()); err != nil || !reflect.DeepEqual(decoded, status) {
 		t.Fatalf("the decoded status differs (error %v)", err)
 	}
