@@ -74,6 +74,16 @@ The table has simulator runs of those tests' workloads with the seeds 1 to 8: th
 | 4, 7, both | 2,388 to 3,125 | 1,160 to 1,860 |
 | **4, 6, both** | 2,639 to 3,449 | 1,123 to 1,621 |
 
+Without overload, the change costs little. These are p99 values in ms from the simulator, before and after, with the seeds 1 to 3, 5,000 wallets, 200 payments/s for 10 s and the continental geography.
+
+| Validators | No faults | A fifth silent |
+|---|---|---|
+| 5 | 288 to 292; 287 to 299 | 366 to 376; 375 to 406 |
+| 20 | 304 to 314; 310 to 313 | 318 to 327; 319 to 328 |
+| 100 | 311 to 315; 312 to 313 | 318 to 319; 318 to 322 |
+
+A model that wrote none of the code reviewed this, the bounds on retired keys below and R24, and found no defect.
+
 ## Open
 
 **KB821 and KB801.** docs/safety.md has the argument that these need a trusted anchor. Two parts did not, because the terminal already knew that the signers had been replaced. A retired quorum could give an old header a recent time,
