@@ -48,6 +48,8 @@ type Options struct {
 	Directory string
 	// ValidatorCount and WalletCount are 0 for the default, or for the value in an existing Directory.
 	ValidatorCount, WalletCount int
+	// NewcomerCount further validators get their files and follow in the Manifest, but are not in the genesis and do not start.
+	NewcomerCount int
 	// Genesis holds the options of a new genesis, except Validators. A TimeMillis of 0 means now.
 	Genesis genesis.Options
 	// EditGenesis can change a new genesis before its network ID is computed.
@@ -108,7 +110,7 @@ func Start(ctx context.Context, options Options) (*Devnet, error) {
 			return nil, errors.Join(err, devnet.Stop())
 		}
 	}
-	if err = devnet.StartValidators(devnet.listIndexes()...); err == nil {
+	if err = devnet.StartValidators(listIndexes(len(devnet.Genesis.Validators))...); err == nil {
 		err = devnet.WaitUntilVoting(ctx)
 	}
 	if err == nil {
@@ -187,7 +189,7 @@ func (d *Devnet) Stop() error {
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
 	var failures []error
-	for _, stopped := range d.releaseProcesses(d.listIndexes(), syscall.SIGTERM, syscall.SIGCONT) {
+	for _, stopped := range d.releaseProcesses(listIndexes(len(d.processes)), syscall.SIGTERM, syscall.SIGCONT) {
 		stopped.WaitForExit(ctx)
 		// A process that has not installed its signal handler yet ends by the signal itself.
 		state := stopped.command.ProcessState
@@ -200,11 +202,11 @@ func (d *Devnet) Stop() error {
 	return errors.Join(failures...)
 }
 
-// WaitUntilVoting waits until the given validators, or all if none is given, vote and answer
+// WaitUntilVoting waits until the given validators, or all of the genesis if none is given, vote and answer
 // terminals. It fails if one of them exits.
 func (d *Devnet) WaitUntilVoting(ctx context.Context, indexes ...int) error {
 	if len(indexes) == 0 {
-		indexes = d.listIndexes()
+		indexes = listIndexes(len(d.Genesis.Validators))
 	}
 	httpClient := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{}}
 	defer httpClient.CloseIdleConnections()
@@ -268,8 +270,8 @@ func (d *Devnet) getProcess(index int) *Process {
 	return d.processes[index]
 }
 
-func (d *Devnet) listIndexes() []int {
-	indexes := make([]int, len(d.Genesis.Validators))
+func listIndexes(count int) []int {
+	indexes := make([]int, count)
 	for index := range indexes {
 		indexes[index] = index
 	}

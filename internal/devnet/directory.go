@@ -79,17 +79,22 @@ func (d *Devnet) getValidatorPath(index int, name string) string {
 // createNetwork writes the genesis last, so an interrupted creation is repeated by the next start.
 func (d *Devnet) createNetwork(options *Options) error {
 	validatorCount := cmp.Or(options.ValidatorCount, DefaultValidatorCount)
-	addresses, err := d.Ports.ChooseAddresses(2 * validatorCount)
+	totalCount := validatorCount + options.NewcomerCount
+	addresses, err := d.Ports.ChooseAddresses(2 * totalCount)
 	if err != nil {
 		return err
 	}
 	genesisOptions := options.Genesis
 	genesisOptions.TimeMillis = cmp.Or(genesisOptions.TimeMillis, uint64(time.Now().UnixMilli()))
-	genesisOptions.Validators = make([]genesis.Validator, validatorCount)
-	for index := range validatorCount {
+	descriptors := make([]genesis.Validator, totalCount)
+	genesisOptions.Validators = descriptors[:validatorCount]
+	for index := range totalCount {
 		configuration := config.GetDefault()
 		configuration.GenesisPath = filepath.Join("..", genesisName)
-		configuration.API.ListenAddress = addresses[validatorCount+index]
+		configuration.API.ListenAddress = addresses[totalCount+index]
+		if index >= validatorCount {
+			configuration.Transport.ListenAddress = addresses[index]
+		}
 		if options.EditConfig != nil {
 			options.EditConfig(index, configuration)
 		}
@@ -97,7 +102,7 @@ func (d *Devnet) createNetwork(options *Options) error {
 		if err != nil {
 			return fmt.Errorf("validator %d: %w", index, err)
 		}
-		genesisOptions.Validators[index] = node.NewDescriptor(fmt.Sprintf("validator-%d", index), addresses[index], seed)
+		descriptors[index] = node.NewDescriptor(fmt.Sprintf("validator-%d", index), addresses[index], seed)
 	}
 	created, err := genesis.NewWithTestWallets(genesisOptions, cmp.Or(options.WalletCount, DefaultWalletCount))
 	if err != nil {
@@ -157,6 +162,21 @@ func (d *Devnet) createValidatorFiles(index int, configuration *config.Config) (
 	return seed, storage.Format(nil, loaded.Storage.DataDirectory, keyring.DerivePublicKey(seed))
 }
 
+// EditConfig rewrites the configuration of a validator, for its next start.
+func (d *Devnet) EditConfig(index int, edit func(*config.Config)) error {
+	path := d.getValidatorPath(index, config.FileName)
+	configuration, err := config.Load(path)
+	if err != nil {
+		return err
+	}
+	edit(configuration)
+	encoded, err := configuration.Encode()
+	if err != nil {
+		return err
+	}
+	return atomicfile.Replace(path, 0o644, encoded)
+}
+
 func (d *Devnet) loadNetwork(options *Options) (err error) {
 	if d.Genesis, err = genesis.Load(d.getGenesisPath()); err != nil {
 		return err
@@ -178,15 +198,17 @@ func (d *Devnet) loadNetwork(options *Options) (err error) {
 		}
 	}
 	d.manifest = Manifest{NetworkID: d.Genesis.NetworkID, GenesisPath: d.getGenesisPath()}
-	d.processes = make([]*Process, validatorCount)
-	for index := range validatorCount {
+	d.processes = make([]*Process, validatorCount+options.NewcomerCount)
+	for index := range d.processes {
 		configPath := d.getValidatorPath(index, config.FileName)
 		configuration, err := config.Load(configPath)
 		if err != nil {
 			return err
 		}
 		// A resumed devnet reserves its ports again. If one is taken, its validator reports that.
-		d.Ports.reserveAddress(d.Genesis.Validators[index].Address)
+		if index < validatorCount {
+			d.Ports.reserveAddress(d.Genesis.Validators[index].Address)
+		}
 		d.Ports.reserveAddress(configuration.API.ListenAddress)
 		d.manifest.Validators = append(d.manifest.Validators, Validator{
 			Index:         index,

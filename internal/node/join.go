@@ -97,8 +97,8 @@ func fetchMembership(ctx context.Context, configuration *config.Config, history 
 	return list, nil
 }
 
-// waitUntilAdmitted returns the Identity of a validator. If its data directory lacks that, it asks transport.join_urls until ctx ends.
-func waitUntilAdmitted(ctx context.Context, configuration *config.Config, logger *slog.Logger) (*Identity, error) {
+// WaitUntilAdmitted returns the Identity of a validator. If its data directory lacks that, it asks transport.join_urls until ctx ends.
+func WaitUntilAdmitted(ctx context.Context, configuration *config.Config, logger *slog.Logger) (*Identity, error) {
 	identity, err := LoadIdentity(configuration)
 	if !errors.Is(err, errNotAdmitted) || len(configuration.Transport.JoinURLs) == 0 {
 		return identity, err

@@ -112,7 +112,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := options.Config.Validate(); err != nil {
 		return err
 	}
-	identity, err := waitUntilAdmitted(ctx, options.Config, cmp.Or(options.Logger, options.Config.Log.NewLogger(os.Stderr)))
+	identity, err := WaitUntilAdmitted(ctx, options.Config, cmp.Or(options.Logger, options.Config.Log.NewLogger(os.Stderr)))
 	if errors.Is(err, context.Canceled) {
 		return nil
 	} else if err != nil {

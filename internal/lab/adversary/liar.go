@@ -49,6 +49,18 @@ func SplitsRivals(mode scenario.FaultyMode) bool {
 	return mode == scenario.FaultyLosingSide || mode == scenario.FaultyEcho || isMixedMode(mode)
 }
 
+// SelectMembers converts a Plot whose FaultyValidators are peer IDs to the validator indexes of members.
+func (p *Plot) SelectMembers(members *membership.Configuration) *Plot {
+	selected := *p
+	selected.FaultyValidators = nil
+	for index, validator := range members.Validators {
+		if p.isFaulty(validator.PeerID) {
+			selected.FaultyValidators = append(selected.FaultyValidators, protocol.ValidatorIndex(index))
+		}
+	}
+	return &selected
+}
+
 // FormatRole returns what a validator does, or "" if it is honest.
 func (p *Plot) FormatRole(validator protocol.ValidatorIndex) string {
 	switch mode, _ := p.getRole(validator); {

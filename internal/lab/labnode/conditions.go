@@ -16,7 +16,7 @@ import (
 
 const conditionsVersion = 1
 
-// Conditions is the content of the file that all lab validators of a host reread while they run.
+// Conditions is the content of the file that all lab validators of a host reread while they run. It names validators by peer ID.
 type Conditions struct {
 	Version   int                  `json:"version"`
 	Seed      uint64               `json:"seed"`

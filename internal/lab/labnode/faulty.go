@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lab/adversary"
 	"voltra.dev/voltra/internal/lab/epochs"
 	"voltra.dev/voltra/internal/lab/scenario"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/node"
 	"voltra.dev/voltra/internal/replica"
 )
@@ -34,7 +34,7 @@ func (c *controller) newControlledMachine(config replica.Config, inner *replica.
 	liar := adversary.New(inner, config)
 	c.liar.Store(liar)
 	c.recorder.Store(epochs.NewRecorder(config.Ledger.GetHeader()))
-	return &controlledMachine{Liar: liar, controller: c, config: config}
+	return &controlledMachine{Liar: liar, controller: c, config: config, members: config.Ledger.GetGovernance().Current}
 }
 
 // controlledMachine passes a change of conditions to the validator, on the event loop.
@@ -43,6 +43,7 @@ type controlledMachine struct {
 	controller *controller
 	applied    *state
 	config     replica.Config
+	members    *membership.Configuration
 	// isFloodDue adds one round of sync requests to the next output.
 	isFloodDue bool
 }
@@ -51,9 +52,10 @@ type controlledMachine struct {
 func (m *controlledMachine) Tick(now time.Time) time.Time {
 	if current := m.controller.state.Load(); current != m.applied {
 		m.applied = current
-		m.SetPlot(&adversary.Plot{Mode: current.Faulty, FaultyValidators: current.FaultyValidators, Split: adversary.GetSplit(current.Split)}, current.getTiming(m.config.Genesis))
+		plot := &adversary.Plot{Mode: current.Faulty, FaultyValidators: current.FaultyValidators, Split: adversary.GetSplit(current.Split)}
+		m.SetPlot(plot.SelectMembers(m.members), current.editTiming(replica.GetDefaultTiming(m.members.Parameters.SampleSize)))
 	}
-	m.isFloodDue = slices.Contains(m.applied.SyncFlooders, m.config.Self)
+	m.isFloodDue = slices.Contains(m.applied.SyncFlooders, m.controller.self)
 	return m.Liar.Tick(now)
 }
 
@@ -88,8 +90,8 @@ func (c *controller) acceptRivals(writer http.ResponseWriter, request *http.Requ
 	writer.WriteHeader(http.StatusNoContent)
 }
 
-func (s *state) getTiming(network *genesis.Genesis) replica.Timing {
-	return replica.GetDefaultTiming(network.Parameters.SampleSize).WithIntervals(s.Tick, s.BatchInterval)
+func (s *state) editTiming(timing replica.Timing) replica.Timing {
+	return timing.WithIntervals(s.Tick, s.BatchInterval)
 }
 
 // wrapHandler stalls the requests of terminals while the validator is silent. The status, the probes

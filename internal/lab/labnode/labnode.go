@@ -15,6 +15,7 @@ import (
 	"voltra.dev/voltra/internal/lab/epochs"
 	"voltra.dev/voltra/internal/lab/geography"
 	"voltra.dev/voltra/internal/lab/scenario"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/node"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
@@ -49,13 +50,12 @@ func EditConfig(configuration *config.Config, maxDatagramBytes int) {
 
 // controller applies the current conditions to one validator.
 type controller struct {
-	self           protocol.ValidatorIndex
-	validatorCount int
-	link           *geography.Link
-	clockOffset    time.Duration
-	state          atomic.Pointer[state]
-	liar           atomic.Pointer[adversary.Liar]
-	recorder       atomic.Pointer[epochs.Recorder]
+	self        protocol.ValidatorIndex
+	link        *geography.Link
+	clockOffset time.Duration
+	state       atomic.Pointer[state]
+	liar        atomic.Pointer[adversary.Liar]
+	recorder    atomic.Pointer[epochs.Recorder]
 }
 
 // state is immutable.
@@ -73,7 +73,8 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	identity, err := node.LoadIdentity(configuration)
+	logger := configuration.Log.NewLogger(os.Stderr)
+	identity, err := node.WaitUntilAdmitted(ctx, configuration, logger)
 	if err != nil {
 		return err
 	}
@@ -81,8 +82,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	c := newController(identity.Self, len(identity.Genesis.Validators), conditions)
-	logger := configuration.Log.NewLogger(os.Stderr)
+	c := newController(identity.Self, conditions)
 	if err := c.limitFileSize(conditions); err != nil {
 		return err
 	}
@@ -100,12 +100,12 @@ func Run(ctx context.Context, options Options) error {
 	}()
 	return node.Run(ctx, node.Options{
 		Config: configuration, Logger: logger, Link: limitInboundRate(c.link, conditions.InboundMegabits[identity.Self]), CreateMachine: c.createMachine, WrapHandler: c.wrapHandler,
-		EditTiming: func(timing *replica.Timing) { *timing = c.state.Load().getTiming(identity.Genesis) },
+		EditTiming: func(timing *replica.Timing) { *timing = c.state.Load().editTiming(*timing) },
 	})
 }
 
-func newController(self protocol.ValidatorIndex, validatorCount int, conditions *Conditions) *controller {
-	c := &controller{self: self, validatorCount: validatorCount, link: geography.NewLink(conditions.Geography, self, conditions.Seed)}
+func newController(self protocol.ValidatorIndex, conditions *Conditions) *controller {
+	c := &controller{self: self, link: geography.NewLink(conditions.Geography, self, conditions.Seed)}
 	c.clockOffset = conditions.ClockOffsets[self]
 	c.applyConditions(conditions)
 	return c
@@ -153,7 +153,7 @@ func (c *controller) applyConditions(conditions *Conditions) {
 		next.mode = conditions.Faulty
 	}
 	isSelfInMinority := slices.Contains(conditions.Minority, c.self)
-	isUnreachable := make([]bool, c.validatorCount)
+	isUnreachable := make([]bool, membership.PeerIDCount)
 	for peer := range isUnreachable {
 		isPeerInMinority := slices.Contains(conditions.Minority, protocol.ValidatorIndex(peer))
 		isUnreachable[peer] = next.mode == scenario.FaultySilent || isPeerInMinority != isSelfInMinority ||

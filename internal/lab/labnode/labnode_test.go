@@ -16,7 +16,7 @@ import (
 func TestPartitionCutsBothDirections(t *testing.T) {
 	conditions := &Conditions{Geography: geography.NewNone(), Minority: []protocol.ValidatorIndex{0, 1}}
 	for self := range protocol.ValidatorIndex(5) {
-		link := newController(self, 5, conditions).link
+		link := newController(self, conditions).link
 		for peer := range protocol.ValidatorIndex(5) {
 			if _, isLost := link.Plan(peer); isLost != (self < 2 != (peer < 2)) {
 				t.Errorf("from %d to %d: isLost = %v", self, peer, isLost)
@@ -27,7 +27,7 @@ func TestPartitionCutsBothDirections(t *testing.T) {
 
 func TestSilentValidatorStallsUntilModeEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newController(1, 5, &Conditions{Geography: geography.NewNone(), Faulty: scenario.FaultySilent, FaultyValidators: []protocol.ValidatorIndex{1}})
+		c := newController(1, &Conditions{Geography: geography.NewNone(), Faulty: scenario.FaultySilent, FaultyValidators: []protocol.ValidatorIndex{1}})
 		served := make(chan string, 2)
 		handler := c.wrapHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { served <- request.URL.Path }))
 		for _, path := range []string{"/v1/payments", "/metrics"} {
@@ -49,7 +49,7 @@ func FuzzDecodeConditions(f *testing.F) {
 	f.Add(`{"version":1}`)
 	f.Fuzz(func(t *testing.T, content string) {
 		if conditions, err := decodeConditions([]byte(content)); err == nil {
-			if delay, _ := newController(1, 5, conditions).link.Plan(4); delay < 0 {
+			if delay, _ := newController(1, conditions).link.Plan(4); delay < 0 {
 				t.Fatalf("delay = %v", delay)
 			}
 		}
@@ -59,7 +59,7 @@ func FuzzDecodeConditions(f *testing.F) {
 func TestCutLosesOneDirection(t *testing.T) {
 	conditions := &Conditions{Geography: geography.NewNone(), Cuts: []Cut{{From: []protocol.ValidatorIndex{0}, To: []protocol.ValidatorIndex{1, 2}}}}
 	for self := range protocol.ValidatorIndex(4) {
-		link := newController(self, 4, conditions).link
+		link := newController(self, conditions).link
 		for peer := range protocol.ValidatorIndex(4) {
 			if _, isLost := link.Plan(peer); isLost != (self == 0 && (peer == 1 || peer == 2)) {
 				t.Errorf("from %d to %d: isLost = %v", self, peer, isLost)
@@ -71,7 +71,7 @@ func TestCutLosesOneDirection(t *testing.T) {
 func TestImpairmentHasTheGivenRates(t *testing.T) {
 	const drawCount, tolerance = 10_000, 150
 	impairment := geography.Impairment{LossPercent: 5, ReorderPercent: 10, DuplicatePercent: 20}
-	var link transport.DuplicatingLink = newController(0, 2, &Conditions{Geography: geography.NewNone(), Impairment: impairment}).link
+	var link transport.DuplicatingLink = newController(0, &Conditions{Geography: geography.NewNone(), Impairment: impairment}).link
 	counts := map[float64]float64{}
 	for range drawCount {
 		delay, isLost := link.Plan(1)

@@ -37,7 +37,7 @@ func (m *controlledMachine) TakeOutput() *replica.Output {
 	}
 	m.isFloodDue, output.NextTick = false, time.Time{}
 	const kindOfferRequest, kindChunkRequest = wire.KindFirstStateSync, wire.KindFirstStateSync + 2
-	peers := make([]protocol.ValidatorIndex, m.controller.validatorCount)
+	peers := make([]protocol.ValidatorIndex, len(m.members.Validators))
 	for index := range peers {
 		peers[index] = protocol.ValidatorIndex(index)
 	}

@@ -184,7 +184,7 @@ func (r *Recorder) checkArchivedProof(ctx context.Context, validator, paymentInd
 	if root, isRead := roots[read.Number]; !read.IsPathValid || isRead && root != read.Root {
 		return fmt.Errorf("its receipt has HTTP status %d, and does not lead to the root of checkpoint %d", status, read.Number)
 	}
-	if !r.verifier.isCertified(read.Number, read.Root, receipt.Certificate) {
+	if !r.isCertified(read.Number, read.Root, receipt.Certificate) {
 		return fmt.Errorf("its receipt has no valid certificate for checkpoint %d", read.Number)
 	}
 	return nil

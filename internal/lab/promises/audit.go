@@ -116,7 +116,7 @@ func (r *Recorder) readReceipt(ctx context.Context, validator, paymentIndex int)
 		return false
 	}
 	read := decodeReceipt(paymentIndex, id, &receipt)
-	read.HasInvalidCertificate = !r.verifier.isCertified(read.Number, read.Root, receipt.Certificate)
+	read.HasInvalidCertificate = !r.isCertified(read.Number, read.Root, receipt.Certificate)
 	r.editRecord(func(record *Record) { record.Receipts = append(record.Receipts, read) })
 	return true
 }

@@ -18,9 +18,9 @@ func (v *verifier) isCertified(number uint64, root [32]byte, certificate []byte)
 	reader.ReadInto(previousRoot[:])
 	reader.ReadInto(proposalHash[:])
 	vote := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{commitPhase}, epoch), uint32(view))
-	digest := sha256.Sum256(slices.Concat([]byte("voltra/checkpoint-vote/1"), v.genesis.NetworkID[:], vote, previousRoot[:], proposalHash[:]))
+	digest := sha256.Sum256(slices.Concat([]byte("voltra/checkpoint-vote/1"), v.members.NetworkID[:], vote, previousRoot[:], proposalHash[:]))
 	bitmap, validCount := reader.ReadBytes(), 0
-	for signer, validator := range v.genesis.Validators {
+	for signer, validator := range v.members.Validators {
 		if signer/8 >= len(bitmap) || bitmap[signer/8]>>(signer%8)&1 == 0 {
 			continue
 		}
@@ -30,5 +30,5 @@ func (v *verifier) isCertified(number uint64, root [32]byte, certificate []byte)
 		}
 		validCount++
 	}
-	return reader.Finish() == nil && version == formatVersion && epoch == number+1 && previousRoot == root && validCount >= v.genesis.Parameters.Quorum
+	return reader.Finish() == nil && version == formatVersion && epoch == number+1 && previousRoot == root && validCount >= v.members.Parameters.Quorum
 }

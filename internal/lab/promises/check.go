@@ -55,7 +55,7 @@ type checker struct {
 
 // isEvidence reports whether an answer must be right: it is attested, or its validator is honest.
 func (r *Record) isEvidence(answer Answer) bool {
-	return answer.HTTPStatus == http.StatusOK && (answer.IsAttested || !slices.Contains(r.Faulty, answer.Validator))
+	return answer.HTTPStatus == http.StatusOK && (answer.IsAttested || answer.IsAttestedByPrevious || !slices.Contains(r.Faulty, answer.Validator))
 }
 
 // Check checks a record against every promise. Other records of the same network add their checkpoints to the comparison.
@@ -76,6 +76,7 @@ func Check(record *Record, expectations Expectations, others ...*Record) *Report
 	c.checkLatency()
 	c.checkProgress()
 	c.checkOverload()
+	c.countBoundaryRivals()
 	if min(c.FinalCount, c.AccountReadCount, c.CheckpointReadCount, c.ReceiptCount) == 0 {
 		c.AddViolation(PromiseEvidence, "expected at least one final payment, account read, checkpoint read and receipt")
 	}

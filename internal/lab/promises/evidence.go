@@ -7,18 +7,28 @@ import (
 	"slices"
 	"sync"
 
-	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/payment"
 )
 
-const maxCachedSignatures = 1 << 18
+const (
+	maxCachedSignatures = 1 << 18
+	snapshotDomain      = "voltra/snapshot/1"
+)
 
-// verifier checks attestations with the standard library, from the documented formats.
+// verifier checks the signatures of one configuration with the standard library, from the documented formats.
 type verifier struct {
-	genesis *genesis.Genesis
+	members *membership.Configuration
+	orders  []attestorOrder
+	// replaced is closed when the Recorder has the next configuration.
+	replaced chan struct{}
 
 	mutex    sync.Mutex
 	verified map[signedRoot]bool
+}
+
+func newVerifier(members *membership.Configuration, seed uint64) *verifier {
+	return &verifier{members: members, orders: drawOrders(len(members.Validators), seed+members.Number), replaced: make(chan struct{})}
 }
 
 type signedRoot struct {
@@ -39,7 +49,7 @@ func (v *verifier) isAttested(id payment.ID, response *payment.Response, order [
 			continue
 		}
 		validCount++
-		for _, threshold := range v.genesis.AttestationThresholds {
+		for _, threshold := range v.members.AttestationThresholds {
 			if rank < threshold.PrefixLength && validCount >= threshold.RequiredCount {
 				return true
 			}
@@ -61,8 +71,8 @@ func (v *verifier) verifyAttestation(id payment.ID, status payment.Status, attes
 	if isCached {
 		return true
 	}
-	digest := sha256.Sum256(slices.Concat([]byte("voltra/attestation/1"), v.genesis.NetworkID[:], root[:]))
-	if !ed25519.Verify(v.genesis.Validators[attestation.Validator].PublicKey[:], digest[:], attestation.Signature[:]) {
+	digest := sha256.Sum256(slices.Concat([]byte("voltra/attestation/1"), v.members.NetworkID[:], root[:]))
+	if !ed25519.Verify(v.members.Validators[attestation.Validator].PublicKey[:], digest[:], attestation.Signature[:]) {
 		return false
 	}
 	v.mutex.Lock()
@@ -101,7 +111,7 @@ func decodeReceipt(paymentIndex int, id payment.ID, receipt *payment.Receipt) Re
 	// The offsets are those of the header in docs/formats/snapshot.md.
 	const paymentsRootOffset, numberOffset, paymentCountOffset = 65, 129, 169
 	header := receipt.Header
-	read := ReceiptRead{PaymentIndex: paymentIndex, Root: sha256.Sum256(append([]byte("voltra/snapshot/1"), header...))}
+	read := ReceiptRead{PaymentIndex: paymentIndex, Root: sha256.Sum256(append([]byte(snapshotDomain), header...))}
 	if len(header) < paymentCountOffset+4 {
 		return read
 	}

@@ -6,6 +6,7 @@ import (
 
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/merkle"
 	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/payment"
@@ -43,7 +44,7 @@ func TestAttestationsMustMeetAThreshold(t *testing.T) {
 		"earlier epoch":      {payment.StatusFinal, epoch - 1, valid, false},
 	} {
 		response := payment.Response{Status: test.status, Epoch: test.epoch, Attestations: payment.EncodeAttestations(test.attestations)}
-		if actual := (&verifier{genesis: network}).isAttested(id, &response, order); actual != test.expected {
+		if actual := newVerifier(membership.NewGenesisConfiguration(network), 0).isAttested(id, &response, order); actual != test.expected {
 			t.Errorf("%s: isAttested is %t, expected %t", name, actual, test.expected)
 		}
 	}

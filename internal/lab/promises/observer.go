@@ -20,9 +20,15 @@ const (
 	maxRejectionTime = Millis(1000)
 )
 
-// observeValidator reads an account, every checkpoint and the memory use of one validator until ctx ends.
-func (r *Recorder) observeValidator(ctx context.Context, validator int) {
+func (r *Recorder) startObserver(validator int) {
+	ctx, stop := context.WithCancel(r.observerContext)
 	interval := max(minProbeInterval, time.Duration(len(r.honest))*probeSpacing)
+	r.stopObserver[validator] = stop
+	r.observers.Go(func() { r.observeValidator(ctx, validator, interval) })
+}
+
+// observeValidator reads an account, every checkpoint and the memory use of one validator until ctx ends.
+func (r *Recorder) observeValidator(ctx context.Context, validator int, interval time.Duration) {
 	wallets := [...]uint32{r.getFrequentPayer(0), r.getFrequentPayer(1), r.getShop(0)}
 	var nextNumber uint64
 	var isMeasured, wasRejectionSlow bool

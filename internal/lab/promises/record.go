@@ -1,5 +1,5 @@
 // Package promises records what clients send and receive through the public HTTP API, and checks the
-// record against each promise in docs/reference/promises.md. It shares no verification code with the SDK or with
+// record against each promise in docs/reference/promises.md. It shares only decoders, and no verification code, with the SDK or with
 // package history, so that one defect cannot hide another.
 package promises
 
@@ -61,8 +61,11 @@ type Answer struct {
 	HTTPStatus int
 	Status     payment.Status
 	Epoch      uint64
-	// IsAttested means that the attestations meet a threshold of the genesis.
-	IsAttested bool
+	// Configuration is the latest that the terminal had when it sent a submission.
+	Configuration uint64
+	// IsAttested means that the attestations meet a threshold of that configuration. IsAttestedByPrevious replaces it if the terminal
+	// has learned of a later one meanwhile. It then asks again, but a terminal that has not would accept the answer.
+	IsAttested, IsAttestedByPrevious bool
 	// IsAudit marks a lookup after the load. The other answers are to submissions.
 	IsAudit bool
 }
@@ -112,6 +115,13 @@ type ReceiptRead struct {
 	HasInvalidCertificate bool
 }
 
+// Change is a certified configuration after that of the genesis.
+type Change struct {
+	ReceivedAt     Millis `json:"received_at_ms"`
+	FirstEpoch     uint64 `json:"first_epoch"`
+	ValidatorCount int    `json:"validator_count"`
+}
+
 // Record is everything that one recorder observed.
 type Record struct {
 	Version     int
@@ -126,6 +136,7 @@ type Record struct {
 	Accounts    []AccountRead
 	Checkpoints []CheckpointRead
 	Receipts    []ReceiptRead
+	Changes     []Change
 	// MaxResidentBytes is the largest process_resident_memory_bytes of an honest validator.
 	MaxResidentBytes int64
 	// Unmeasured lists the honest validators that never served that metric.

@@ -10,11 +10,13 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/payment"
 )
 
@@ -32,9 +34,11 @@ type Config struct {
 	APIURLs []string
 	// Faulty lists indexes of APIURLs. The terminals do not use it.
 	Faulty []int
-	// Rate is the mean of the Poisson arrivals per second.
-	Rate float64
-	Seed uint64
+	// The last AbsentCount of APIURLs belong to validators that can join later.
+	AbsentCount int
+	// Rate is the mean of the Poisson arrivals per second, and RivalRate that of further double spends, for the boundaries.
+	Rate, RivalRate float64
+	Seed            uint64
 	// The recorder uses the test wallets from FirstWallet on, which nothing else may have used.
 	FirstWallet, WalletCount int
 	// PresignedCount payments of a surge are signed before the load starts. They use the last wallets.
@@ -50,9 +54,10 @@ type Recorder struct {
 	config Config
 	// httpClients has one client for each validator, because all requests of a client take its pool's mutex.
 	httpClients []*http.Client
-	verifier    verifier
-	orders      []attestorOrder
-	honest      []int
+	// verifiers is indexed by configuration number. changeMutexes allow one download of a change from each validator.
+	verifiers     atomic.Pointer[[]*verifier]
+	changeMutexes []sync.Mutex
+	gateways      atomic.Pointer[[]int]
 	// suspendedUntil holds, by gateway, 0 or the Millis before which the terminals avoid it.
 	suspendedUntil []atomic.Int64
 	// retrySlots holds one value for each slot in use.
@@ -63,8 +68,12 @@ type Recorder struct {
 	stopLoad, stopTerminals, stopObservers context.CancelFunc
 	generator, terminals, observers        sync.WaitGroup
 	generatorError                         error
+	observerContext                        context.Context
 
-	mutex             sync.Mutex
+	mutex sync.Mutex
+	// honest holds the validators that are observed, and stopObserver ends the observation of one.
+	honest            []int
+	stopObserver      map[int]context.CancelFunc
 	record            Record
 	highestCheckpoint uint64
 	// answerMutexes guard Payment.Answers while the terminals run, by the first byte of the payment's ID.
@@ -102,29 +111,35 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 		return status == http.StatusOK || status == http.StatusNotFound
 	})
 	r.record.Start, r.record.Checkpoints = time.Now(), nil
-	var loadContext, terminalContext, observerContext context.Context
+	for index := range r.record.Changes {
+		r.record.Changes[index].ReceivedAt = 0
+	}
+	var loadContext, terminalContext context.Context
 	loadContext, r.stopLoad = context.WithCancel(ctx)
 	terminalContext, r.stopTerminals = context.WithCancel(ctx)
-	observerContext, r.stopObservers = context.WithCancel(ctx)
+	r.observerContext, r.stopObservers = context.WithCancel(ctx)
 	r.generator.Go(func() { r.generatorError = r.generateLoad(loadContext, terminalContext, presigned) })
 	for _, validator := range r.honest {
-		r.observers.Go(func() { r.observeValidator(observerContext, validator) })
+		r.startObserver(validator)
 	}
 	return r, nil
 }
 
 func newRecorder(config Config) *Recorder {
 	r := &Recorder{
-		config: config, verifier: verifier{genesis: config.Genesis}, retrySlots: make(chan struct{}, retrySlotCount),
-		orders: drawOrders(len(config.Genesis.Validators), config.Seed), suspendedUntil: make([]atomic.Int64, len(config.APIURLs)),
+		config: config, retrySlots: make(chan struct{}, retrySlotCount), stopObserver: map[int]context.CancelFunc{},
+		changeMutexes: make([]sync.Mutex, len(config.APIURLs)), suspendedUntil: make([]atomic.Int64, len(config.APIURLs)),
 		record: Record{Version: recordVersion, NetworkID: config.Genesis.NetworkID, TotalSupply: config.Genesis.Accounts.TotalSupply, Faulty: config.Faulty},
 	}
+	var gateways []int
 	for validator := range config.APIURLs {
-		r.httpClients = append(r.httpClients, NewHTTPClient())
-		if !slices.Contains(config.Faulty, validator) {
-			r.honest = append(r.honest, validator)
+		if r.httpClients = append(r.httpClients, NewHTTPClient()); validator < len(config.APIURLs)-config.AbsentCount {
+			gateways = append(gateways, validator)
 		}
 	}
+	r.SetGateways(gateways)
+	r.honest = slices.DeleteFunc(gateways, func(validator int) bool { return slices.Contains(config.Faulty, validator) })
+	r.verifiers.Store(&[]*verifier{newVerifier(membership.NewGenesisConfiguration(config.Genesis), config.Seed)})
 	return r
 }
 
@@ -210,6 +225,9 @@ func (r *Recorder) sendRequest(ctx context.Context, validator int, path string, 
 	}
 	if err != nil {
 		return 0
+	}
+	if !strings.HasPrefix(path, changesPath) {
+		r.followConfiguration(ctx, validator, response.Header)
 	}
 	return response.StatusCode
 }

@@ -72,6 +72,12 @@ type Surge struct {
 	OverloadedP99 *Millis `json:"overloaded_p99_ms"`
 }
 
+// Boundary is a Change with the number of double spends whose payments were first submitted on different sides of it.
+type Boundary struct {
+	Change
+	RivalCount int `json:"rival_count"`
+}
+
 // Report is the verdict on a record, and the amount of evidence behind it.
 type Report struct {
 	Violations map[Promise]*Violation `json:"violations"`
@@ -88,8 +94,9 @@ type Report struct {
 	ReceiptCount        int `json:"receipt_count"`
 	OverloadedCount     int `json:"overloaded_count"`
 
-	Surge   *Surge   `json:"surge,omitempty"`
-	Windows []Window `json:"windows"`
+	Surge      *Surge     `json:"surge,omitempty"`
+	Windows    []Window   `json:"windows"`
+	Boundaries []Boundary `json:"boundaries,omitempty"`
 	// LongestGap is the longest time during the load in which no payment became final.
 	LongestGap Millis `json:"longest_gap_ms"`
 	// RecoveryTimes has, for each of Expectations.Restarts, the time until a new payment was final.
@@ -139,6 +146,10 @@ func (r *Report) FormatText(title string) string {
 			verdict, title, r.PaymentCount, r.FinalCount, r.DuplicateCount, r.RefusedCount, r.AnswerCount, r.OverloadedCount, r.AccountReadCount, r.CheckpointReadCount, r.ReceiptCount),
 		"  p99 by window (exempt in parentheses): " + strings.Join(windows, " "),
 		fmt.Sprintf("  longest gap %s, recovery times %v, resident memory up to %d MiB", r.LongestGap, r.RecoveryTimes, r.MaxResidentBytes>>20),
+	}
+	for index, boundary := range r.Boundaries {
+		lines = append(lines, fmt.Sprintf("  configuration %d at %s: %d validators from epoch %d, after %d double spends across the boundary",
+			index+1, boundary.ReceivedAt, boundary.ValidatorCount, boundary.FirstEpoch, boundary.RivalCount))
 	}
 	if surge := r.Surge; surge != nil {
 		lines = append(lines, fmt.Sprintf("  surge of %d payments: %d final in their answer, %d unanswered; p99 of status 429 %s",

@@ -54,7 +54,7 @@ func drawOrders(validatorCount int, seed uint64) []attestorOrder {
 func (r *Recorder) submitPayment(ctx context.Context, spend *Payment, signed payment.Signed) payment.Status {
 	body := signed.AppendJSON(nil)
 	if spend.Kind == KindSurge {
-		return r.submitToGateway(ctx, spend, body, rand.IntN(len(r.config.APIURLs))).Status
+		return r.submitToGateway(ctx, spend, body, r.drawGateway()).Status
 	}
 	answers, finished := make(chan Answer), make(chan struct{})
 	defer close(finished)
@@ -116,13 +116,15 @@ func (r *Recorder) submitPayment(ctx context.Context, spend *Payment, signed pay
 
 // submitToGateway submits the payment once and records the answer.
 func (r *Recorder) submitToGateway(ctx context.Context, spend *Payment, body []byte, gateway int) Answer {
-	order := &r.orders[spend.id[0]]
+	attestors := r.getLatestVerifier()
+	order := &attestors.orders[spend.id[0]]
 	var response payment.Response
-	answer := Answer{Validator: gateway, SentAt: r.GetElapsed()}
+	answer := Answer{Validator: gateway, Configuration: attestors.members.Number, SentAt: r.GetElapsed()}
 	answer.HTTPStatus = r.sendRequest(ctx, gateway, order.path, body, &response)
 	if answer.HTTPStatus == http.StatusOK {
 		answer.Status, answer.Epoch = response.Status, response.Epoch
-		answer.IsAttested = r.verifier.isAttested(spend.id, &response, order.validators)
+		isAttested, isLatest := attestors.isAttested(spend.id, &response, order.validators), attestors == r.getLatestVerifier()
+		answer.IsAttested, answer.IsAttestedByPrevious = isAttested && isLatest, isAttested && !isLatest
 	}
 	answer.ReceivedAt = r.GetElapsed()
 	mutex := &r.answerMutexes[spend.id[0]]
@@ -138,6 +140,11 @@ func (r *Recorder) submitToGateway(ctx context.Context, spend *Payment, body []b
 	return answer
 }
 
+func (r *Recorder) drawGateway() int {
+	gateways := *r.gateways.Load()
+	return gateways[rand.IntN(len(gateways))]
+}
+
 func (r *Recorder) suspendGateway(gateway int) {
 	r.suspendedUntil[gateway].Store(int64(r.GetElapsed() + suspensionTime))
 }
@@ -146,7 +153,7 @@ func (r *Recorder) suspendGateway(gateway int) {
 func (r *Recorder) chooseGateway(previous int, acceptsSuspended bool) (gateway int) {
 	const maxDrawCount = 16
 	for range maxDrawCount {
-		gateway = rand.IntN(len(r.config.APIURLs))
+		gateway = r.drawGateway()
 		until := Millis(r.suspendedUntil[gateway].Load())
 		switch {
 		case gateway == previous:

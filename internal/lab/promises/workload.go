@@ -57,7 +57,7 @@ func (r *Recorder) generateLoad(loadContext, ctx context.Context, presigned []pr
 	random := rand.New(rand.NewPCG(r.config.Seed, uint64(r.config.FirstWallet)))
 	w := &workload{Recorder: r, random: random, shops: newShopDistribution(random), nextPayer: r.getFrequentPayer(frequentPayerCount), presigned: presigned}
 	for offset := time.Duration(0); ; {
-		rate := r.config.Rate + float64(r.surgeRate.Load())
+		rate := r.config.Rate + r.config.RivalRate + float64(r.surgeRate.Load())
 		offset += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
 		if !SleepFor(loadContext, offset-time.Since(r.record.Start)) {
 			return nil
@@ -65,8 +65,33 @@ func (r *Recorder) generateLoad(loadContext, ctx context.Context, presigned []pr
 		if w.nextPayer == r.getFirstPresignedPayer() {
 			return fmt.Errorf("all %d wallets are used after %s; a run needs about one per payment", r.config.WalletCount, offset)
 		}
-		w.schedulePayments(ctx, ConvertToMillis(offset), random.Float64()*rate > r.config.Rate)
+		if share := random.Float64() * rate; share < r.config.RivalRate {
+			w.scheduleBoundaryRivals(ctx, ConvertToMillis(offset))
+		} else {
+			w.schedulePayments(ctx, ConvertToMillis(offset), share > r.config.Rate+r.config.RivalRate)
+		}
 	}
+}
+
+// drawPair returns two payments of the next payer, to different shops.
+func (w *workload) drawPair(now Millis) (first *Payment, second Payment) {
+	first = new(w.drawPayment(w.random, w.shops, w.nextPayer))
+	first.ScheduledAt = now
+	second = *first
+	second.Payee = w.getShop((int(first.Payee) - w.config.FirstWallet + 1) % shopCount)
+	w.nextPayer++
+	return first, second
+}
+
+// scheduleBoundaryRivals starts a double spend that is simultaneous, or else ends with the next change of the validators.
+func (w *workload) scheduleBoundaryRivals(ctx context.Context, now Millis) {
+	first, second := w.drawPair(now)
+	first.Kind, second.Kind = KindRival, KindRival
+	submitPair := w.submitRivals
+	if w.random.IntN(2) == 0 {
+		submitPair = w.submitRivalsAcrossBoundary
+	}
+	w.terminals.Go(func() { submitPair(ctx, first, &second) })
 }
 
 // schedulePayments starts the terminals of one arrival.
@@ -78,11 +103,7 @@ func (w *workload) schedulePayments(ctx context.Context, now Millis, isSurge boo
 		w.terminals.Go(func() { w.submitPayment(ctx, &next.spend, next.signed) })
 		return
 	}
-	first := new(w.drawPayment(w.random, w.shops, w.nextPayer))
-	first.ScheduledAt = now
-	second := *first
-	second.Payee = w.getShop((int(first.Payee) - w.config.FirstWallet + 1) % shopCount)
-	w.nextPayer++
+	first, second := w.drawPair(now)
 	switch percentile := w.random.Float64() * 100; {
 	case isSurge:
 		first.Kind = KindSurge

@@ -55,12 +55,8 @@ func (l *liars) WrapMachine(machine replica.Machine, config replica.Config, isFa
 	// A configuration can include more faulty validators than it tolerates. The excess ones do not lie there.
 	members, plot := config.Ledger.GetGovernance().Current, *l.plot
 	if len(l.simulation.config.MembershipSteps) > 0 {
-		plot.FaultyValidators = nil
-		for index, validator := range members.Validators {
-			if l.simulation.isFaulty[validator.PeerID] && len(plot.FaultyValidators) < members.Parameters.FaultyCount {
-				plot.FaultyValidators = append(plot.FaultyValidators, protocol.ValidatorIndex(index))
-			}
-		}
+		plot = *plot.SelectMembers(members)
+		plot.FaultyValidators = plot.FaultyValidators[:min(len(plot.FaultyValidators), members.Parameters.FaultyCount)]
 	}
 	liar.SetPlot(&plot, config.Timing)
 	if slices.Index(plot.FaultyValidators, config.Self) == 0 {

@@ -91,11 +91,17 @@ func (r *run) setFaultyMode(mode scenario.FaultyMode) {
 	r.saveConditions()
 }
 
+func (r *run) updateRivalReceiver() {
+	if index := slices.IndexFunc(r.faulty, func(liar int) bool { return slices.Contains(r.members, liar) }); index >= 0 {
+		r.rivalReceiver.Store(int64(r.faulty[index]))
+	}
+}
+
 // handOverRivals gives a double spend to the liars, and leaves them time to split it between the honest validators.
 func (r *run) handOverRivals(ctx context.Context, pair [2]payment.Signed) {
 	const splitTime = 150 * time.Millisecond
 	if r.splitsRivals.Load() {
-		r.sendRequest(ctx, r.faulty[0], adversary.HandOverPath, adversary.AppendRivals(nil, pair), nil)
+		r.sendRequest(ctx, int(r.rivalReceiver.Load()), adversary.HandOverPath, adversary.AppendRivals(nil, pair), nil)
 		promises.SleepFor(ctx, splitTime)
 	}
 }

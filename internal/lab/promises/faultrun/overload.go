@@ -55,7 +55,7 @@ func (r *run) injectSurge(rate int) {
 
 // IsExclusive reports whether the scenario sets the affinity of this process or needs all its cores, so that no other may run meanwhile.
 func (s Scenario) IsExclusive() bool {
-	return s.coreCount > 0 || s.validatorCount >= largeValidatorCount
+	return s.coreCount > 0 || s.validatorCount >= maxCompleteCount-largeJoinCount
 }
 
 // CheckCores returns an error if this process cannot give the scenario its cores.

@@ -76,8 +76,11 @@ func (r *run) fetchStatus(validator int) api.Status {
 	return api.Status{}
 }
 
-// waitUntilVoting waits for the given validators, or for all if none is given.
+// waitUntilVoting waits for the given validators, or for all members if none is given.
 func (r *run) waitUntilVoting(validators ...int) {
+	if len(validators) == 0 {
+		validators = r.members
+	}
 	r.faultEndedAt = r.recorder.GetElapsed()
 	ctx, cancel := context.WithTimeout(r.ctx, recoveryTimeout)
 	defer cancel()

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/devnet"
 	"voltra.dev/voltra/internal/genesis"
@@ -25,6 +26,7 @@ import (
 	"voltra.dev/voltra/internal/lab/monitor"
 	"voltra.dev/voltra/internal/lab/promises"
 	"voltra.dev/voltra/internal/lab/scenario"
+	"voltra.dev/voltra/internal/operator"
 )
 
 const (
@@ -34,6 +36,8 @@ const (
 	warmUp          = 4 * time.Second
 	// coolDown follows the last fault. The latency promise applies to it.
 	coolDown = 5 * time.Second
+	// inFlightTime is the part of an exemption before its fault.
+	inFlightTime = promises.Millis(2000)
 	// imageInterval and termEpochs are small, so that faults coincide with image writes and changes of batcher.
 	imageInterval = 2
 	termEpochs    = 12
@@ -69,10 +73,16 @@ type run struct {
 
 	// faulty may lie. honest holds the other validators, in random order.
 	faulty, honest []int
-	conditions     labnode.Conditions
-	expectations   promises.Expectations
-	violations     []violation
-	splitsRivals   atomic.Bool
+	// running holds the validators that have a process outside of faults, and members those of them with a seat.
+	running, members []int
+	// snapshot is the latest certified governance state that the operators have read.
+	snapshot *operator.Snapshot
+	// rivalReceiver is a liar among members.
+	rivalReceiver atomic.Int64
+	conditions    labnode.Conditions
+	expectations  promises.Expectations
+	violations    []violation
+	splitsRivals  atomic.Bool
 	// background holds the goroutines of floods, and the waits for extra processes.
 	background sync.WaitGroup
 	// isSuspect marks the validators whose disk was altered since they last voted. Nobody may vouch for those.
@@ -107,7 +117,12 @@ func Run(ctx context.Context, definition Scenario, options Options) (report *pro
 	if err != nil {
 		return nil, err
 	}
+	newcomerCount, rivalRate := len(r.manifest.Validators)-options.ValidatorCount, 0.0
+	if definition.countNewcomers != nil {
+		rivalRate = float64(options.Rate) / rivalRateDivisor
+	}
 	r.recorder, err = promises.Start(ctx, promises.Config{
+		AbsentCount: newcomerCount, RivalRate: rivalRate,
 		Genesis: r.network.Genesis, APIURLs: r.network.GetAPIURLs(), Faulty: r.faulty, Rate: float64(options.Rate), Seed: options.Seed,
 		WalletCount: r.network.Genesis.Accounts.Count - definition.reservedWalletCount, PresignedCount: definition.presignedCount, DrainTimeout: recoveryTimeout, OnRivals: r.handOverRivals,
 	})
@@ -127,8 +142,13 @@ func Run(ctx context.Context, definition Scenario, options Options) (report *pro
 	}
 	r.expectations.MaxResidentBytes = maxResidentBytes
 	report = promises.Check(record, r.expectations)
-	for _, validator := range r.honest[:definition.archiveCount] {
-		r.recorder.CheckArchive(ctx, validator, report)
+	for _, validator := range r.running {
+		if r.isArchive(definition, validator) && !slices.Contains(r.faulty, validator) {
+			r.recorder.CheckArchive(ctx, validator, report)
+		}
+	}
+	if rivalRate > 0 {
+		checkBoundaries(report)
 	}
 	for _, found := range r.violations {
 		report.AddViolation(found.promise, "%s", found.message)
@@ -151,6 +171,8 @@ func (r *run) startNetwork(definition Scenario) error {
 		faultyCount = definition.countFaulty(validatorCount)
 	}
 	r.faulty, r.honest = slices.Sorted(slices.Values(order[:faultyCount])), order[faultyCount:]
+	r.running, r.members = slices.Sorted(slices.Values(order)), slices.Sorted(slices.Values(order))
+	r.updateRivalReceiver()
 	r.conditions = labnode.Conditions{Seed: r.options.Seed, Geography: links, Faulty: scenario.FaultyNone, Split: scenario.SplitEven, FaultyValidators: convertIndexes(r.faulty)}
 	if err := errors.Join(os.MkdirAll(r.options.Directory, 0o755), r.conditions.Save(r.getConditionsPath())); err != nil {
 		return err
@@ -159,6 +181,10 @@ func (r *run) startNetwork(definition Scenario) error {
 	if definition.reservedWalletCount > 0 {
 		walletCount += definition.reservedWalletCount + r.options.Rate*int(r.options.SpamTime/time.Second)
 	}
+	newcomerCount := 0
+	if definition.countNewcomers != nil {
+		newcomerCount, walletCount = definition.countNewcomers(validatorCount), 3*walletCount
+	}
 	laneCount := 0
 	if definition.hasFewLanes {
 		laneCount = countMinority(validatorCount)
@@ -166,7 +192,7 @@ func (r *run) startNetwork(definition Scenario) error {
 	ctx, cancel := context.WithTimeout(r.ctx, startTimeout)
 	defer cancel()
 	r.network, err = devnet.Start(ctx, devnet.Options{
-		Directory: r.options.Directory, ValidatorCount: validatorCount, WalletCount: walletCount,
+		Directory: r.options.Directory, ValidatorCount: validatorCount, NewcomerCount: newcomerCount, WalletCount: walletCount,
 		Genesis: genesis.Options{LaneCount: laneCount, ImageInterval: imageInterval, TermEpochs: termEpochs},
 		EditGenesis: func(created *genesis.Genesis) {
 			if definition.capacity > 0 {
@@ -179,7 +205,7 @@ func (r *run) startNetwork(definition Scenario) error {
 			if definition.archiveCount > 0 {
 				configuration.Storage.DiskCapMiB = definition.diskCapMiB
 			}
-			if slices.Contains(r.honest[:definition.archiveCount], validator) {
+			if r.isArchive(definition, validator) {
 				configuration.Storage.ArchiveDirectory = "archive"
 			}
 		},
@@ -188,8 +214,15 @@ func (r *run) startNetwork(definition Scenario) error {
 	})
 	if err == nil {
 		r.manifest = r.network.GetManifest()
+		r.snapshot, err = operator.DecodeSnapshot(r.network.Genesis, client.Governance{NetworkID: r.manifest.NetworkID})
 	}
 	return err
+}
+
+// isArchive includes every fourth newcomer, because the others start from an image, and the audit needs the earlier payments.
+func (r *run) isArchive(definition Scenario, validator int) bool {
+	offset := validator - r.options.ValidatorCount
+	return slices.Contains(r.honest[:definition.archiveCount], validator) || offset >= 0 && offset%4 == 0
 }
 
 func (r *run) buildCommand(configPath string) []string {
@@ -206,6 +239,9 @@ func (r *run) checkProcesses(report *promises.Report, stopError error) {
 		report.AddViolation(promises.PromiseProgress, "%v", stopError)
 	}
 	for _, validator := range r.manifest.Validators {
+		if validator.Index >= r.options.ValidatorCount && r.network.GetManifest().Validators[validator.Index].PID == 0 {
+			continue // It has never started.
+		}
 		if r.countLogLines(validator.Index, "\npanic: ")+r.countLogLines(validator.Index, "\nfatal error: ") > 0 {
 			report.AddViolation(promises.PromiseProgress, "validator %d has crashed; see %s", validator.Index, validator.LogPath)
 		}
@@ -244,7 +280,6 @@ func (r *run) waitUntil(description string, timeout time.Duration, isDone func()
 // the payments that are in flight, and ends drainTime after inject returns, but at most settleTime after the fault.
 // So the time that restarted validators take to vote does not extend it.
 func (r *run) exemptFromLatency(drainTime time.Duration, inject func()) {
-	const inFlightTime = promises.Millis(2000)
 	from := r.recorder.GetElapsed() - inFlightTime
 	r.faultEndedAt = 0
 	inject()
@@ -266,9 +301,9 @@ func (r *run) listFifth() []int { return r.honest[:countFifth(r.options.Validato
 
 func (r *run) listMinority() []int { return r.honest[:countMinority(r.options.ValidatorCount)] }
 
-// listAllExcept returns the validators that are not in excluded.
+// listAllExcept returns the running validators that are not in excluded.
 func (r *run) listAllExcept(excluded ...int) (others []int) {
-	for validator := range r.options.ValidatorCount {
+	for _, validator := range r.running {
 		if !slices.Contains(excluded, validator) {
 			others = append(others, validator)
 		}

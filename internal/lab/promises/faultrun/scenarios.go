@@ -33,6 +33,8 @@ type Scenario struct {
 	inject func(*run)
 	// countFaulty gives the number of validators whose answers are not evidence. nil means 0.
 	countFaulty func(validatorCount int) int
+	// countNewcomers is nil, unless the configuration changes. It gives the number of further validators that can join.
+	countNewcomers func(validatorCount int) int
 	// capacity sizes the genesis caps, and rate and validatorCount replace those of Options, unless they are 0.
 	capacity, rate, validatorCount int
 	// extraWalletCount wallets are for a surge, and presignedCount of its payments are signed before the load.
@@ -85,7 +87,7 @@ func ListScenarios() []Scenario {
 		{Name: "sync-flood", inject: func(r *run) { r.holdFault(faultTime, r.floodSyncRequests()) }, countFaulty: countFifth},
 		newOverloadScenario(2), newOverloadScenario(10),
 	}
-	scenarios = slices.Concat(scenarios, listMaintenanceScenarios(), listBatcherScenarios(), listLargeScenarios())
+	scenarios = slices.Concat(listMembershipScenarios(), scenarios, listMaintenanceScenarios(), listBatcherScenarios(), listLargeScenarios())
 	for _, fault := range []struct {
 		name        string
 		interrupt   interruption
