@@ -14,8 +14,8 @@ import (
 
 	"voltra.dev/voltra/internal/failover"
 	"voltra.dev/voltra/internal/genesis"
-	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/params"
+	"voltra.dev/voltra/internal/trust/trusttest"
 	"voltra.dev/voltra/payment"
 )
 
@@ -32,7 +32,7 @@ func TestVectors(t *testing.T) {
 	// These thresholds are unsafe. They exercise the prefix rule with few validators.
 	f.genesis.AttestationThresholds = []params.AttestationThreshold{{PrefixLength: 2, RequiredCount: 2}, {PrefixLength: 5, RequiredCount: 3}, {PrefixLength: 10, RequiredCount: 5}}
 	f.genesis.Seal()
-	f.members.Changes = membership.NewHistory(f.genesis).ListChanges()
+	f.members.Changes = trusttest.NewChangeList(f.genesis)
 	f.Network = requireValue(newNetwork(f.genesis, nil))
 	f.state.Load().verifier.Cache = nil
 	signed := f.signPayment(0, 350)

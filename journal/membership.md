@@ -40,11 +40,14 @@ At peak load a drain fails. With `--reduced` (2,000 validators, processor costs,
 Replacements had at first been exempt from the wait for a low load, so any seat could cause that. They now wait too, which delays the revocation of a leaked key.
 A devnet that 583932b had written admitted a sixth validator, in one manual run.
 
+## The memory of earlier changes (KB712)
+
+A validator kept every configuration, and each replica left its upload flows in the scheduler. Reading old changes from their files would have made every lookup fallible, also inside the core.
+The history now keeps the genesis and the last two changes whole, and of the others only the validators that differ. With 800 changes of one of 2,000 validators, the heap is 64 MiB instead of 349 MiB, nearly all of it certificates. Restoring an old configuration takes 0.6 ms, and the last result is cached.
+
 ## Open
 
 **KB711.** Each change drains, and nothing limits how often a seat replaces its keys. A limit for each seat is not enough, since 400 liars can take turns. The handover below removes the pause.
-
-**KB712.** A validator keeps every change in memory, an estimated 0.5 MB each at 2,000 validators, and each replica leaves its upload flows in the scheduler.
 
 **Key replacement without a pause** is not built. At an unchanged size, the replica can stay:
 

@@ -70,9 +70,8 @@ func (s *Server) registerPeerRoutes() {
 }
 
 func (s *Server) getChange(_ context.Context, input *changeInput) (*bodyOutput[EncodedChange], *problem) {
-	changes := s.config.Membership.ListChanges()
-	if input.Number == 0 || input.Number >= uint64(len(changes)) {
+	if input.Number == 0 || input.Number > s.config.Membership.GetLatest().Number {
 		return nil, errChangeNotFound
 	}
-	return &bodyOutput[EncodedChange]{EncodedChange{changes[input.Number].Encode()}}, nil
+	return &bodyOutput[EncodedChange]{EncodedChange{s.config.Membership.GetChange(input.Number).Encode()}}, nil
 }

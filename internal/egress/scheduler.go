@@ -7,6 +7,7 @@
 package egress
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -26,6 +27,13 @@ const (
 
 // Scheduler holds the rates of the classes. It is safe for concurrent use.
 type Scheduler struct {
+	*upload
+	// ownFlows are those from NewFlow of this Scheduler.
+	ownFlows []*Flow
+}
+
+// upload is the state that a Scheduler has in common with the results of its Share.
+type upload struct {
 	mutex   sync.Mutex
 	classes [ClassCount]classState
 	link    LinkState
@@ -52,7 +60,7 @@ type ClassStatus struct {
 
 // NewScheduler returns a Scheduler whose classes have their initial rates.
 func NewScheduler() *Scheduler {
-	s := &Scheduler{requiredRate: movingRate{window: logRateWindow}}
+	s := &Scheduler{upload: &upload{requiredRate: movingRate{window: logRateWindow}}}
 	for class, policy := range classPolicies {
 		s.classes[class] = newClassState(policy, s.getBaseRate())
 	}
@@ -65,8 +73,21 @@ func (s *Scheduler) NewFlow(class Class) *Flow {
 	defer s.mutex.Unlock()
 	state := &s.classes[class]
 	flow := &Flow{scheduler: s, class: state, creditBytes: state.getBurstBytes()}
-	state.flows = append(state.flows, flow)
+	state.flows, s.ownFlows = append(state.flows, flow), append(s.ownFlows, flow)
 	return flow
+}
+
+// Share returns a Scheduler of the same upload, for a sender that ends before s.
+func (s *Scheduler) Share() *Scheduler { return &Scheduler{upload: s.upload} }
+
+// RemoveFlows ends the flows from NewFlow of s, which then get no more credit.
+func (s *Scheduler) RemoveFlows() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, removed := range s.ownFlows {
+		removed.class.flows = slices.DeleteFunc(removed.class.flows, func(flow *Flow) bool { return flow == removed })
+	}
+	s.ownFlows = nil
 }
 
 // RecordRequiredBytes takes this validator's part of the upload with which its peers outpace a new checkpoint.

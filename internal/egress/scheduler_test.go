@@ -197,3 +197,13 @@ func TestInvalidEchoIsIgnored(t *testing.T) {
 	link.prober.HandleEcho(link.now, 13, wire.NewMessage(wire.KindEcho, 1))
 	require.Equal(t, expected, *link.prober.paths[0])
 }
+
+func TestRemovedFlowsLeaveTheSharedUpload(t *testing.T) {
+	scheduler := NewScheduler()
+	kept, shared := scheduler.NewFlow(ClassCatchUp), scheduler.Share()
+	shared.NewFlow(ClassCatchUp).ChargeBytes(time.Unix(1, 0), 2*MaxBurstBytes)
+	require.Positive(t, scheduler.GetStatus()[ClassCatchUp].QueueDelay)
+	shared.RemoveFlows()
+	require.Zero(t, scheduler.GetStatus()[ClassCatchUp].QueueDelay)
+	require.Equal(t, []*Flow{kept}, scheduler.classes[ClassCatchUp].flows)
+}

@@ -37,17 +37,34 @@ func DecodeChange(network payment.NetworkID, encoded []byte) (*Change, error) {
 	return change, reader.Finish()
 }
 
+// completeChangeCount of the latest changes keep all their validators.
+const completeChangeCount = 2
+
+// storedChange is a Change in a History. Unless it is the genesis or a recent one, its Configuration lacks Validators, which differences restore.
+type storedChange struct {
+	*Change
+	// differences holds the validators that the previous configuration does not have at the same index.
+	differences []indexedValidator
+}
+
+type indexedValidator struct {
+	Validator
+	index int
+}
+
 // History holds the configurations that a validator knows to have begun. It only grows, and is safe for concurrent use.
 type History struct {
 	// changes is indexed by Configuration.Number. FirstEpoch starts at 0 and rises strictly. The genesis has no proof.
-	changes     atomic.Pointer[[]*Change]
+	changes     atomic.Pointer[[]storedChange]
 	appendMutex sync.Mutex
+	// restored is the last change whose validators GetChange has restored.
+	restored atomic.Pointer[Change]
 }
 
 // NewHistory returns the history in which the genesis configures every epoch.
 func NewHistory(network *genesis.Genesis) *History {
 	h := &History{}
-	h.changes.Store(&[]*Change{{Configuration: NewGenesisConfiguration(network)}})
+	h.changes.Store(&[]storedChange{{Change: &Change{Configuration: NewGenesisConfiguration(network)}}})
 	return h
 }
 
@@ -58,32 +75,71 @@ func (h *History) Clone() *History {
 	return clone
 }
 
-// ListChanges returns the changes by configuration number. The caller must not modify them.
-func (h *History) ListChanges() []*Change { return *h.changes.Load() }
+// GetChange returns the change to configuration number, which must not exceed that of GetLatest. The caller must not modify it.
+func (h *History) GetChange(number uint64) *Change {
+	changes := (*h.changes.Load())[:number+1]
+	if changes[number].Configuration.Validators != nil {
+		return changes[number].Change
+	} else if restored := h.restored.Load(); restored != nil && restored.Configuration.Number == number {
+		return restored
+	}
+	change, members := *changes[number].Change, *changes[number].Configuration
+	members.Validators = make([]Validator, members.Parameters.ValidatorCount)
+	copy(members.Validators, changes[0].Configuration.Validators)
+	for _, stored := range changes {
+		for _, difference := range stored.differences {
+			if difference.index < len(members.Validators) {
+				members.Validators[difference.index] = difference.Validator
+			}
+		}
+	}
+	change.Configuration = &members
+	h.restored.Store(&change)
+	return &change
+}
 
 // GetLatest returns the configuration with the highest number.
 func (h *History) GetLatest() *Configuration { return h.GetConfiguration(math.MaxUint64) }
 
 // GetConfiguration returns the configuration of the validators that vote in epoch and certify its checkpoint, unless h lacks a change before epoch.
 func (h *History) GetConfiguration(epoch uint64) *Configuration {
-	changes := h.ListChanges()
-	return changes[sort.Search(len(changes), func(number int) bool { return changes[number].Configuration.FirstEpoch > epoch })-1].Configuration
+	changes := *h.changes.Load()
+	return h.GetChange(uint64(sort.Search(len(changes), func(number int) bool { return changes[number].Configuration.FirstEpoch > epoch }) - 1)).Configuration
+}
+
+// GetMaxValidatorCount returns the size of the largest configuration.
+func (h *History) GetMaxValidatorCount() (maxCount int) {
+	for _, stored := range *h.changes.Load() {
+		maxCount = max(maxCount, stored.Configuration.Parameters.ValidatorCount)
+	}
+	return maxCount
 }
 
 // AppendChange adds a verified change, unless h has it. Before any reader sees it, saveChange makes it durable.
 func (h *History) AppendChange(change *Change, saveChange func(*Change) error) error {
 	h.appendMutex.Lock()
 	defer h.appendMutex.Unlock()
-	changes, next := h.ListChanges(), change.Configuration
+	changes, previous, next := *h.changes.Load(), h.GetLatest(), change.Configuration
 	if next.Number < uint64(len(changes)) && changes[next.Number].Configuration.Hash == next.Hash {
 		return nil
 	}
-	if err := h.GetLatest().CheckSuccessor(next); err != nil {
+	if err := previous.CheckSuccessor(next); err != nil {
 		return err
 	}
 	if err := saveChange(change); err != nil {
 		return fmt.Errorf("save configuration %d: %w", next.Number, err)
 	}
-	h.changes.Store(new(append(slices.Clip(changes), change)))
+	stored := storedChange{Change: change}
+	for index, validator := range next.Validators {
+		if index >= len(previous.Validators) || validator != previous.Validators[index] {
+			stored.differences = append(stored.differences, indexedValidator{validator, index})
+		}
+	}
+	changes = append(slices.Clip(changes), stored)
+	if number := len(changes) - 1 - completeChangeCount; number > 0 {
+		compact, members := *changes[number].Change, *changes[number].Configuration
+		members.Validators, compact.Configuration, changes[number].Change = nil, &members, &compact
+	}
+	h.changes.Store(&changes)
 	return nil
 }

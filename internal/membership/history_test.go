@@ -3,6 +3,7 @@ package membership
 import (
 	"io"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -92,4 +93,31 @@ func TestHashCoversEveryByteOfAConfiguration(t *testing.T) {
 		_, err = DecodeConfiguration(members.NetworkID, modified[:offset])
 		require.Error(t, err)
 	}
+}
+
+func TestHistoryRestoresEarlierChangesFromTheirDifferences(t *testing.T) {
+	const changeCount = 200
+	history, random := NewHistory(createGenesis(t)), rand.New(rand.NewPCG(1, 0))
+	expected, maxCount := []*Change{history.GetChange(0)}, 0
+	for number := range uint64(changeCount) {
+		next := createSuccessor(history.GetLatest(), number+1)
+		slices.Reverse(next.Validators)
+		if index := random.IntN(len(next.Validators) + 2); index >= len(next.Validators) {
+			next.Validators = append(next.Validators, Validator{PeerID: PeerID(number)})
+		} else if next.Validators[index].SeatID++; index > 2 && random.IntN(3) == 0 {
+			next.Validators = next.Validators[:len(next.Validators)-1]
+		}
+		next.Parameters.ValidatorCount, maxCount = len(next.Validators), max(maxCount, len(next.Validators))
+		next.UpdateDerivedFields()
+		expected = append(expected, &Change{Configuration: next, Header: []byte{byte(number)}})
+		require.NoError(t, history.AppendChange(expected[number+1], saveNothing))
+	}
+	storedCount := 0
+	for number, stored := range *history.changes.Load() {
+		require.Equal(t, expected[number], history.GetChange(uint64(number)))
+		require.Same(t, history.GetChange(uint64(number)).Configuration, history.GetConfiguration(uint64(number)))
+		storedCount += len(stored.Configuration.Validators) + len(stored.differences)
+	}
+	require.LessOrEqual(t, storedCount, changeCount+(1+completeChangeCount)*maxCount)
+	require.Equal(t, maxCount, history.GetMaxValidatorCount())
 }

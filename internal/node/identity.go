@@ -59,9 +59,10 @@ func (i *Identity) findSelf() error {
 			i.Self, i.Address = peer.PeerID, peer.Address
 		}
 	}
-	for _, change := range slices.Backward(i.Membership.ListChanges()) {
-		if index := slices.Index(change.Configuration.GetPublicKeys(), publicKey); index >= 0 {
-			self := &change.Configuration.Validators[index]
+	for number := i.Membership.GetLatest().Number + 1; number > 0; number-- {
+		members := i.Membership.GetChange(number - 1).Configuration
+		if index := slices.Index(members.GetPublicKeys(), publicKey); index >= 0 {
+			self := &members.Validators[index]
 			i.Self, i.Address = self.PeerID, cmp.Or(i.Address, self.Address)
 			return nil
 		}

@@ -132,7 +132,7 @@ func (n *node) followPeers(ctx context.Context) {
 
 func (n *node) updatePeers(ctx context.Context) error {
 	validators, checkpoint := n.listPeers()
-	latest, maxValidatorCount := n.Membership.GetLatest(), 0
+	latest := n.Membership.GetLatest()
 	if err := n.transport.SetPeers(n.buildTransportPeers(validators), chooseWakeUps(latest.Parameters).readInterval); err != nil {
 		return err
 	}
@@ -145,10 +145,7 @@ func (n *node) updatePeers(ctx context.Context) error {
 	for _, validator := range validators {
 		list.Peers = append(list.Peers, api.Peer{PeerID: validator.PeerID, PublicKey: validator.PublicKey, Address: validator.Address})
 	}
-	for _, change := range n.Membership.ListChanges() {
-		maxValidatorCount = max(maxValidatorCount, len(change.Configuration.Validators))
-	}
-	n.server.SetPeers(list, maxValidatorCount)
+	n.server.SetPeers(list, n.Membership.GetMaxValidatorCount())
 	isFromGenesis := !slices.ContainsFunc(list.Peers, func(peer api.Peer) bool { return peer.Address != "" })
 	if isFromGenesis || n.peers.applied.Load().state == nil || slices.Equal(list.Peers, n.savedPeers) {
 		return nil

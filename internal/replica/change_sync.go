@@ -97,7 +97,7 @@ func (s *Supervisor) serveChange() {
 	if !isFound {
 		return
 	}
-	change := s.config.Membership.ListChanges()[number]
+	change := s.config.Membership.GetChange(number)
 	s.output.StartJob(protocol.JobService, func() protocol.Completion {
 		message := append(wire.NewMessage(wire.KindChange, number), change.Encode()...)
 		return func(now time.Time) {

@@ -56,7 +56,7 @@ func TestValidatorWithAChangeSignsNoEarlierCheckpoint(t *testing.T) {
 	n.runUntilCheckpoint(n.boundary)
 	n.hosts[1].Supervisor = paused
 	paused.requestChange(3)
-	paused.HandleMessage(n.now, 3, append(wire.NewMessage(wire.KindChange, 1), n.hosts[0].history.ListChanges()[1].Encode()...))
+	paused.HandleMessage(n.now, 3, append(wire.NewMessage(wire.KindChange, 1), n.hosts[0].history.GetChange(1).Encode()...))
 	n.drainHost(1)
 	require.EqualValues(t, 1, n.hosts[1].history.GetLatest().Number)
 

@@ -93,8 +93,8 @@ func (s *Supervisor) selectRoles() error {
 	if s.isApplying() {
 		return nil
 	}
-	changes, number := s.config.Membership.ListChanges(), s.config.Ledger.GetGovernance().Current.Number
-	latest, isStart := changes[len(changes)-1].Configuration, s.scope == nil
+	history, number := s.config.Membership, s.config.Ledger.GetGovernance().Current.Number
+	latest, isStart := history.GetLatest(), s.scope == nil
 	if isStart || s.scope.members != latest {
 		s.scope, s.observer = newScope(latest), nil
 	}
@@ -106,9 +106,9 @@ func (s *Supervisor) selectRoles() error {
 		isContinuing = s.endMember()
 	}
 	// After a start, the log can hold final payments and checkpoint votes of an earlier configuration.
-	if s.member == nil && (number == latest.Number || isStart && number < latest.Number) && changes[number].Configuration.FindIndex(s.config.Self) >= 0 &&
-		s.config.Versions.Contains(changes[number].Configuration.ProtocolVersion) {
-		if err := s.startMember(newScope(changes[number].Configuration), isContinuing); err != nil {
+	if s.member == nil && (number == latest.Number || isStart && number < latest.Number) && history.GetChange(number).Configuration.FindIndex(s.config.Self) >= 0 &&
+		s.config.Versions.Contains(history.GetChange(number).Configuration.ProtocolVersion) {
+		if err := s.startMember(newScope(history.GetChange(number).Configuration), isContinuing); err != nil {
 			return err
 		}
 		if !isStart {
@@ -120,18 +120,19 @@ func (s *Supervisor) selectRoles() error {
 		return nil
 	}
 	if s.member != nil {
-		certificate, err := agreement.DecodeCertificate(changes[number+1].Certificate)
+		certificate, err := agreement.DecodeCertificate(history.GetChange(number + 1).Certificate)
 		if err != nil {
 			return err
 		}
 		s.member.replica.handleBoundaryCertificate(s.now, certificate)
 	}
-	return s.startObserver(changes[latest.Number])
+	return s.startObserver(history.GetChange(latest.Number))
 }
 
 func (s *Supervisor) startMember(scope *scope, isContinuing bool) error {
 	config, host := scope.importConfig(s.config.Config), &s.config
 	config.Keyring, config.Timing, config.IsContinuing = host.GetKeyring(scope.members), host.GetTiming(scope.members), isContinuing
+	config.Egress = host.Egress.Share()
 	created, err := New(s.now, config)
 	if err != nil {
 		return err
@@ -150,6 +151,7 @@ func (s *Supervisor) endMember() (isContinuing bool) {
 	ended, config := s.member.replica, &s.config
 	s.ended, s.member, s.handover.readyUntil = s.member, nil, ended.ending.readyUntil
 	config.Certificate = ended.config.Certificate
+	ended.config.Egress.RemoveFlows()
 	config.IsStale, config.HasLostVotes = ended.recovery.GetPhase().IsStale(), ended.recovery.GetPermissions().NeedsApprovals
 	if !config.IsStale {
 		config.MissingVoteEpoch, config.FirstStampNumber = 0, 0

@@ -134,7 +134,7 @@ func TestChangeNeedsTheBoundaryCertificateOfAQuorum(t *testing.T) {
 	n := startSupervisedNetwork(t)
 	n.isLost = func(next delivery) bool { return next.to == 1 }
 	n.runUntilCheckpoint(n.boundary)
-	genuine := n.hosts[0].history.ListChanges()[1]
+	genuine := n.hosts[0].history.GetChange(1)
 	offerChange := func(change membership.Change) uint64 {
 		n.hosts[1].requestChange(3)
 		n.hosts[1].HandleMessage(n.now, 3, append(wire.NewMessage(wire.KindChange, 1), change.Encode()...))

@@ -72,9 +72,9 @@ func ImportHistory(history *membership.History, parent string, saveChange func(*
 
 // SaveHistory stores the changes of history that have no file below parent.
 func SaveHistory(parent string, history *membership.History) (err error) {
-	for _, change := range history.ListChanges()[1:] {
-		if _, statError := os.Stat(getPath(parent, change.Configuration.Number)); statError != nil && err == nil {
-			err = SaveChange(parent, change)
+	for number := uint64(1); number <= history.GetLatest().Number && err == nil; number++ {
+		if _, statError := os.Stat(getPath(parent, number)); statError != nil {
+			err = SaveChange(parent, history.GetChange(number))
 		}
 	}
 	return err

@@ -12,7 +12,7 @@ import (
 func TestImportRejectsAnUncertifiedChange(t *testing.T) {
 	chain := storagetest.NewChain(t, storagetest.Options{ValidatorCount: 6, WalletCount: 40, PaymentCount: 1}, 0)
 	chain.RemoveValidator(t)
-	genuine, directory, history := chain.Membership.ListChanges()[1], t.TempDir(), membership.NewHistory(chain.Genesis)
+	genuine, directory, history := chain.Membership.GetChange(1), t.TempDir(), membership.NewHistory(chain.Genesis)
 	forged := *genuine
 	forged.Configuration = new(*genuine.Configuration)
 	forged.Configuration.Parameters.Quorum = 1

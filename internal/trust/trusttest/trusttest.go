@@ -17,10 +17,24 @@ import (
 // ConfigurationEpochs is the length of each configuration.
 const ConfigurationEpochs = 20_000
 
+// ChangeList implements trust.Changes without the checks of a membership.History.
+type ChangeList []*membership.Change
+
+// NewChangeList returns the list with only the genesis.
+func NewChangeList(network *genesis.Genesis) ChangeList {
+	return ChangeList{membership.NewHistory(network).GetChange(0)}
+}
+
+// GetLatest returns the configuration of the last element.
+func (l ChangeList) GetLatest() *membership.Configuration { return l[len(l)-1].Configuration }
+
+// GetChange returns the element at index number.
+func (l ChangeList) GetChange(number uint64) *membership.Change { return l[number] }
+
 // Network holds the changes of one genesis. A key is named by its number, which in the genesis is its index.
 type Network struct {
 	Genesis *genesis.Genesis
-	Changes []*membership.Change
+	Changes ChangeList
 
 	validators map[int]genesis.Validator
 	signers    map[[32]byte]*keyring.Keyring
@@ -37,7 +51,7 @@ func NewNetwork(validatorCount int, timeMillis uint64) *Network {
 	if n.Genesis, err = genesis.NewWithTestWallets(options, 2); err != nil {
 		panic(err)
 	}
-	n.Changes = membership.NewHistory(n.Genesis).ListChanges()
+	n.Changes = NewChangeList(n.Genesis)
 	return n
 }
 
@@ -62,7 +76,7 @@ func ListNumbers(first, count int) []int {
 
 // GetLatest returns the configuration of the last change.
 func (n *Network) GetLatest() *membership.Configuration {
-	return n.Changes[len(n.Changes)-1].Configuration
+	return n.Changes.GetLatest()
 }
 
 // ListSigners returns the private keys of members, by validator index.
