@@ -42,7 +42,7 @@ const CodeSubmissionUnconfirmed = "submission_unconfirmed"
 // Nothing can be charged. A gateway's decline of a signed payment is never returned as an error.
 type DeclinedError struct {
 	PaymentID payment.ID // always zero
-	Code      string     // insufficient_funds, earlier_payment_pending, CodeConfirmationRequired or CodeSubmissionUnconfirmed
+	Code      string     // insufficient_funds, earlier_payment_pending, CodeConfirmationRequired or CodeSubmissionUnconfirmed, or that of a refund
 	Detail    string
 }
 
@@ -54,13 +54,16 @@ func (e *DeclinedError) Error() string {
 // OutcomeUnknownError means that no verified outcome arrived in time. The payment can be final
 // already or become final later, so submit the same payment again instead of signing another.
 type OutcomeUnknownError struct {
-	PaymentID payment.ID
+	PaymentID payment.ID // zero for a refund whose payment is not known
 	// Cause is the most telling failure. It matches ErrUnproven if a gateway claimed an outcome.
 	Cause error
 }
 
 // Error implements error.
 func (e *OutcomeUnknownError) Error() string {
+	if e.PaymentID == (payment.ID{}) {
+		return fmt.Sprintf("outcome is unknown: %v", e.Cause)
+	}
 	return fmt.Sprintf("outcome of payment %s is unknown: %v", e.PaymentID, e.Cause)
 }
 

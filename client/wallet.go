@@ -76,6 +76,8 @@ type Wallet struct {
 	lastCallID                   walletstate.CallID
 	taskEnded                    chan struct{} // closed at the end of the next task; nil while no call waits
 	writeCount, rewriteThreshold int
+	refunds                      *walletlog.Refunds          // nil until the first refund
+	refundLocks                  map[refundKey]chan struct{} // Each is closed at the end of its call.
 }
 
 // OpenWallet locks the wallet's file, creating it if necessary. It sends no request.
@@ -89,7 +91,7 @@ func OpenWallet(config WalletConfig) (*Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Wallet{config: config, log: log, writeCount: len(content.Records), machine: walletstate.New(walletstate.Config{
+	w := &Wallet{config: config, log: log, refundLocks: map[refundKey]chan struct{}{}, writeCount: len(content.Records), machine: walletstate.New(walletstate.Config{
 		Network: network, Key: config.Key, Retention: config.Retention, KeepSigned: config.KeepSigned, TrustsGateways: config.Client.config.TrustGateways,
 	}, content)}
 	w.rewriteThreshold = computeRewriteThreshold(len(w.machine.ListPending()))
@@ -107,6 +109,9 @@ func (w *Wallet) Close() error {
 		return nil
 	}
 	w.running.Wait()
+	if w.refunds != nil {
+		return errors.Join(w.refunds.Close(), w.log.Close())
+	}
 	return w.log.Close()
 }
 

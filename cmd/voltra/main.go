@@ -23,7 +23,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newNodeCommand(), newValidatorCommand())
 	root.AddCommand(newParamsCommand())
 	root.AddCommand(newGenesisCommand())
-	root.AddCommand(newKeyCommand(), newAccountCommand(), newPaymentCommand(), newReceiptCommand(), newWalletCommand())
+	root.AddCommand(newKeyCommand(), newAccountCommand(), newPaymentCommand(), newReceiptCommand(), newWalletCommand(), newRefundServiceCommand())
 	root.AddCommand(newCheckpointCommand(), newStatementCommand(), newArchiveCommand())
 	root.AddCommand(newVersionCommand())
 	return root

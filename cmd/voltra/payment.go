@@ -18,8 +18,8 @@ const exitCodeHelp = "\n\nExit codes: 0 paid, 3 this payment is refused for ever
 const saleMismatchHelp = "\nExit code 5 with \"does not match the sale\" means that nothing was sent: reject the payment."
 
 func newPaymentCommand() *cobra.Command {
-	command := &cobra.Command{Use: "payment", Short: "Request, wait for, send, submit, cancel and look up payments"}
-	command.AddCommand(newPaymentRequestCommand(), newPaymentWaitCommand(), newPaymentSendCommand(), newPaymentSignCommand(), newPaymentSubmitCommand(), newPaymentCancelCommand(), newPaymentLookupCommand())
+	command := &cobra.Command{Use: "payment", Short: "Request, wait for, send, submit, cancel, refund and look up payments"}
+	command.AddCommand(newPaymentRequestCommand(), newPaymentWaitCommand(), newPaymentSendCommand(), newPaymentSignCommand(), newPaymentSubmitCommand(), newPaymentCancelCommand(), newPaymentRefundCommand(), newPaymentLookupCommand())
 	return command
 }
 
@@ -106,21 +106,30 @@ func newPaymentLookupCommand() *cobra.Command {
 
 // lookUpInSale succeeds only if id is a verified final payment of the sale.
 func lookUpInSale(command *cobra.Command, session clientSession, id payment.ID, sale client.Sale) error {
+	start := time.Now()
+	received, err := findInSale(session, id, sale)
+	if err != nil {
+		return printOutcome(command, nil, client.Result{}, err, start)
+	}
+	received.IsRepeat, received.PaidAt = false, time.Time{} // Every payment precedes its lookup.
+	(&waitPrinter{command: command, startTime: start}).printReceived(received)
+	return nil
+}
+
+// findInSale returns an *OutcomeUnknownError unless id is a verified final payment of the sale.
+func findInSale(session clientSession, id payment.ID, sale client.Sale) (found client.ReceivedPayment, err error) {
 	ctx, cancel := context.WithCancel(session.ctx)
 	defer cancel()
-	start, isFound := time.Now(), false
-	err := session.WatchPayments(ctx, sale, func(received client.ReceivedPayment) {
+	err = session.WatchPayments(ctx, sale, func(received client.ReceivedPayment) {
 		if received.PaymentID == id {
-			isFound, received.IsRepeat, received.PaidAt = true, false, time.Time{} // Every payment precedes its lookup.
-			(&waitPrinter{command: command, startTime: start}).printReceived(received)
+			found = received
 			cancel()
 		}
 	})
-	if isFound {
-		return nil
-	}
-	if err == nil {
+	if found.Payment.Amount != 0 {
+		return found, nil
+	} else if err == nil {
 		err = fmt.Errorf("the sale has only other payments than %s", id)
 	}
-	return printOutcome(command, nil, client.Result{}, &client.OutcomeUnknownError{PaymentID: id, Cause: err}, start)
+	return found, &client.OutcomeUnknownError{PaymentID: id, Cause: err}
 }

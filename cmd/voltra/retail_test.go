@@ -23,6 +23,8 @@ func TestRetailCommands(t *testing.T) {
 	}{
 		{"renewal", checkRenewal},
 		{"offline purchases", checkOfflinePurchases},
+		{"refund with the key", checkRefundWithKey},
+		{"refund service", checkRefundService},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(newPayerFixture(t, network, walletIndex)) })
 	}

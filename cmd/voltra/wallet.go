@@ -38,6 +38,10 @@ func (f *walletFlags) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.walletPath, "wallet", "", "file that records the signed payments (default: beside the key, one per network)")
 }
 
+func (f *walletFlags) addConfirmationFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&f.isConfirmedUnpaid, "confirm-unpaid", false, "state that no other device or wallet file has paid this request; needed after the decline "+client.CodeConfirmationRequired)
+}
+
 func (f *walletFlags) runWallet(command *cobra.Command, run func(clientSession, *client.Wallet) error) error {
 	if f.keyPath == "" {
 		return cli.NewUsageError("--key is required")
@@ -93,7 +97,7 @@ func (f *payerFlags) addFlags(command *cobra.Command) {
 	f.walletFlags.addFlags(command)
 	f.sale.addFlags(command)
 	command.Flags().BoolVar(&f.keepSigned, "keep-signed", false, "do not cancel earlier payments from 'payment sign' that no shop has submitted yet")
-	command.Flags().BoolVar(&f.isConfirmedUnpaid, "confirm-unpaid", false, "state that no other device or wallet file has paid this request; needed after the decline "+client.CodeConfirmationRequired)
+	f.addConfirmationFlag(command)
 	command.Flags().DurationVar(&f.lifetime, "expires-in", client.DefaultLifetime, "time until the payment expires, unless a request URI sets it")
 	command.Flags().StringVarP(&f.outputPath, "output", "o", "", "write the signed payment to this new file")
 }
@@ -122,14 +126,19 @@ func (f *payerFlags) runPayer(command *cobra.Command, arguments []string, run fu
 				return err
 			}
 		}
-		err := run(session, wallet, request)
-		if declined, isDeclined := errors.AsType[*client.DeclinedError](err); isDeclined && declined.Code == client.CodeConfirmationRequired {
-			return addExitCode(fmt.Errorf("%w; if the request is unpaid, repeat the command with --confirm-unpaid", declined))
-		} else if isDeclined && declined.Code == client.CodeSubmissionUnconfirmed {
-			return addExitCode(fmt.Errorf("%w; if their shops have accepted those in 'voltra wallet list', repeat the command with --confirm-submitted", declined))
-		}
-		return err
+		return adviseConfirmation(run(session, wallet, request))
 	})
+}
+
+// adviseConfirmation names the flag that prevents a decline.
+func adviseConfirmation(err error) error {
+	switch declined, isDeclined := errors.AsType[*client.DeclinedError](err); {
+	case isDeclined && declined.Code == client.CodeConfirmationRequired:
+		return addExitCode(fmt.Errorf("%w; if the request is unpaid, repeat the command with --confirm-unpaid", declined))
+	case isDeclined && declined.Code == client.CodeSubmissionUnconfirmed:
+		return addExitCode(fmt.Errorf("%w; if their shops have accepted those in 'voltra wallet list', repeat the command with --confirm-submitted", declined))
+	}
+	return err
 }
 
 // loadPreviousOutput reports whether the output file holds a payment of request, as when a command is repeated after exit code 4.

@@ -55,15 +55,19 @@ type saleIndex struct {
 	hasDigests bool   // as of openFile; false before version 4
 }
 
+func (x *saleIndex) runGuarded(operation func() error) error {
+	return runGuarded("index "+x.path, errCorruptIndex, operation)
+}
+
 // runGuarded names the file in the error of operation. bbolt reports a damaged page with a panic or a memory fault.
-func (x *saleIndex) runGuarded(operation func() error) (err error) {
+func runGuarded(fileName string, corruptionError error, operation func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if failure := recover(); failure != nil {
-			err = fmt.Errorf("%w (%v)", errCorruptIndex, failure)
+			err = fmt.Errorf("%w (%v)", corruptionError, failure)
 		}
 		if err != nil {
-			err = fmt.Errorf("index %s: %w", x.path, err)
+			err = fmt.Errorf("%s: %w", fileName, err)
 		}
 	}()
 	return operation()

@@ -17,6 +17,7 @@ import { MAX_LIFETIME_EPOCHS, MAX_RANGED_LIFETIME_SECONDS, computeLastEpoch } fr
 import { Ranking } from "./ranking.js";
 import type { ReadAccess } from "./read_access.js";
 import type { Receipt } from "./receipt.js";
+import { type Refund, type RefundService, describeRefund, postRefund } from "./refund.js";
 import { awaitRequestClosed, checkUnpaid } from "./renewal.js";
 import type { PaymentRequest } from "./request.js";
 import type { SaleStart } from "./sale_start.js";
@@ -25,7 +26,7 @@ import { Updater, fetchUpdates } from "./updates.js";
 import { type CancelAuthority, formatAuthorizedVoid } from "./void.js";
 import { type PartialPaymentList, SaleWait, type WaitHistory, type WatchOptions } from "./wait.js";
 import { Collector } from "./wait_collector.js";
-import { ClaimVerifier, type ReceivedPayment, SaleReader } from "./wait_request.js";
+import { ClaimVerifier, type ReceivedPayment, SLICE_MILLIS, SaleReader } from "./wait_request.js";
 
 export interface ClientOptions {
   network: Network;
@@ -75,6 +76,22 @@ export class Client {
     const paymentId = await computePaymentId(this.#context.network.id, signed);
     const voidBody = await formatAuthorizedVoid(signed, paymentId, authority);
     return new Submission(this.#context, signed, paymentId, options.sale ?? signed, options, voidBody).awaitResult();
+  }
+
+  /**
+   * Has service pay a refund, and verifies that payment at the gateways. It ends like submitPayment, or with a RefundDeclinedError. After an
+   * OutcomeUnknownError, call it again: a repeat pays nothing. A repeat that the gateways have forgotten is the service's claim, and lacks isVerified.
+   */
+  async requestRefund(service: RefundService, refund: Refund, { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }: WaitOptions = {}): Promise<ReceivedPayment> {
+    const [expected, endMillis] = [await describeRefund(this.#context.network.id, refund), performance.now() + timeoutMillis];
+    const { payment, repeat } = await runWithTimeout(timeoutMillis, signal, (postSignal) => postRefund(service, refund, expected, postSignal));
+    const options = { signal, timeoutMillis: Math.min(endMillis - performance.now(), repeat ? SLICE_MILLIS : Infinity) };
+    const result = await this.submitPayment(payment, expected, options).catch((error) => {
+      if (!repeat || !(error instanceof OutcomeUnknownError)) throw error;
+      return { paymentId: error.paymentId, status: "final", epoch: repeat.epoch, gateway: service.url, isVerified: false } as const;
+    });
+    // Every refund precedes its verification, so only the service can tell a repeat.
+    return { ...result, payment, isRepeat: repeat !== undefined, isRepeatVerified: false, paidAtMillis: repeat?.paidAtMillis };
   }
 
   /**

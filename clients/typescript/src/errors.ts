@@ -33,7 +33,7 @@ export class OutcomeUnknownError extends Error {
   override readonly name = "OutcomeUnknownError";
 
   constructor(readonly paymentId: string, detail: string, readonly code = "") {
-    super(`outcome of payment ${paymentId} is unknown: ${detail}`);
+    super(`outcome${paymentId && ` of payment ${paymentId}`} is unknown: ${detail}`);
   }
 }
 

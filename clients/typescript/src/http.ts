@@ -73,8 +73,8 @@ function parseBody(text: string, status: number): JsonResponse["body"] {
 }
 
 /** Sends body with POST, or a GET without it. It follows no redirect and limits the size of the response. */
-export async function fetchJson(url: string, signal: AbortSignal, body?: string, onHeaders?: (status: number) => void): Promise<JsonResponse> {
-  const post = body === undefined ? {} : { method: "POST", body, headers: { "content-type": "application/json" } };
+export async function fetchJson(url: string, signal: AbortSignal, body?: string, onHeaders?: (status: number) => void, postHeaders = {}): Promise<JsonResponse> {
+  const post = body === undefined ? {} : { method: "POST", body, headers: { "content-type": "application/json", ...postHeaders } };
   const response = await fetch(url, { ...post, signal, redirect: "manual" });
   onHeaders?.(response.status);
   const text = response.body ? await readText(url, response.body, signal) : "";

@@ -11,6 +11,7 @@ export {
 export type { RangedFields } from "./ranged.js";
 export { ReadAccess, createReadGrant } from "./read_access.js";
 export { type Receipt, verifyReceipt } from "./receipt.js";
+export { type Refund, RefundDeclinedError, type RefundService, describeRefund } from "./refund.js";
 export { RequestPaidError } from "./renewal.js";
 export { type PaymentRequest, formatRequest, parseRequest } from "./request.js";
 export type { SaleStart } from "./sale_start.js";

@@ -1,0 +1,167 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"voltra.dev/voltra/internal/walletlog"
+	"voltra.dev/voltra/payment"
+)
+
+// These are the codes of a DeclinedError of a refund.
+const (
+	CodeSaleUnverified     = "sale_unverified"      // No evidence shows that the sale has paid this account.
+	CodeRefundExceedsSale  = "refund_exceeds_sale"  // The refunds of the sale would exceed its amount.
+	CodeRefundIDConflict   = "refund_id_conflict"   // The refund ID is in use with another amount or payment.
+	CodeDailyLimitExceeded = "daily_limit_exceeded" // The refunds of the till would exceed Till.DailyLimit.
+)
+
+// Till names the origin of a refund.
+type Till struct {
+	Name string
+	// DailyLimit caps the sum of its refunds of each UTC day, in minor units. 0 sets no limit.
+	DailyLimit uint64
+}
+
+// Refund pays refund.Amount to the payer of a verified sale, and returns like Send. A repeated call pays nothing, and has Result.IsRepeat.
+// The refunds of one sale never exceed its amount. One with an unknown outcome counts until a repeated call verifies its refusal.
+// Both hold for this wallet file, which keeps its refunds in Path + ".refunds".
+func (w *Wallet) Refund(ctx context.Context, refund payment.Refund) (payment.Signed, Result, error) {
+	return w.RefundAtTill(ctx, refund, Till{})
+}
+
+// RefundAtTill is Refund within the limit of till.
+func (w *Wallet) RefundAtTill(ctx context.Context, refund payment.Refund, till Till) (payment.Signed, Result, error) {
+	if err := refund.Validate(); err != nil {
+		return payment.Signed{}, Result{}, err
+	}
+	ctx, cancel := w.config.Client.limitContext(ctx)
+	defer cancel()
+	defer context.AfterFunc(w.lifetime, cancel)()
+	network := w.config.Client.config.Network.GetID()
+	entry := &walletlog.RefundEntry{
+		SaleReference: refund.Sale.Reference, SaleID: refund.ComputeSaleID(network), ID: refund.ID, Amount: refund.Amount, Till: till.Name, ReservedAt: time.Now().UTC(),
+	}
+	unlock, err := w.lockRefund(ctx, refundKey{refund.Sale.Reference, refund.ID})
+	if err != nil {
+		return payment.Signed{}, Result{}, err
+	}
+	defer unlock()
+	stored, sums, err := w.refunds.FindRefund(entry)
+	switch {
+	case err != nil:
+	case stored == nil:
+		if sums.Sale == 0 { // An earlier refund has verified the sale.
+			err = w.verifySale(ctx, &refund)
+		}
+		if err == nil {
+			err = w.reserveRefund(entry, refund.Sale.Amount, till)
+		}
+	case stored.SaleID != entry.SaleID || stored.Amount != entry.Amount:
+		err = &DeclinedError{Code: CodeRefundIDConflict, Detail: fmt.Sprintf("refund %q of this reference exists with %s, or for another payment; a further refund needs its own ID", refund.ID, payment.FormatAmount(stored.Amount))}
+	case stored.Paid != nil:
+		paid := stored.Paid
+		return paid.Payment, Result{
+			PaymentID: w.computeID(&paid.Payment), Status: payment.StatusFinal, Epoch: paid.Epoch, Evidence: EvidenceWallet, IsRepeat: true, IsRepeatVerified: true, PaidAt: paid.PaidAt,
+		}, nil
+	case time.Since(stored.ReservedAt) > w.config.Retention: // Send would sign it again.
+		err = &OutcomeUnknownError{Cause: fmt.Errorf("the refund began at %s, before the wallet's retention; check a statement", stored.ReservedAt.Format(time.RFC3339))}
+	}
+	if err != nil {
+		return payment.Signed{}, Result{}, err
+	}
+	return w.payRefund(ctx, refund.GetRequest(network), cmp.Or(stored, entry), stored == nil)
+}
+
+// refundKey identifies a refund within a wallet.
+type refundKey struct {
+	saleReference payment.Reference
+	id            string
+}
+
+// lockRefund excludes Close and other calls for the same refund, one of which could release what another pays. It opens the file of refunds.
+func (w *Wallet) lockRefund(ctx context.Context, key refundKey) (unlock func(), err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for w.refundLocks[key] != nil && ctx.Err() == nil {
+		unlocked := w.refundLocks[key]
+		w.mutex.Unlock()
+		select {
+		case <-unlocked:
+		case <-ctx.Done():
+		}
+		w.mutex.Lock()
+	}
+	if w.lifetime.Err() != nil {
+		return nil, ErrWalletClosed
+	} else if ctx.Err() != nil {
+		return nil, &OutcomeUnknownError{Cause: ctx.Err()}
+	}
+	if w.refunds == nil {
+		if w.refunds, err = w.log.OpenRefunds(); err != nil {
+			return nil, err
+		}
+	}
+	w.running.Add(1)
+	w.refundLocks[key] = make(chan struct{})
+	return func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		close(w.refundLocks[key])
+		delete(w.refundLocks, key)
+		w.running.Done()
+	}, nil
+}
+
+func (w *Wallet) verifySale(ctx context.Context, refund *payment.Refund) (err error) {
+	c, sale := w.config.Client, &refund.Sale.Payment
+	switch {
+	case sale.Payee != w.config.Key.GetAddress() || sale.Payer == sale.Payee:
+		err = fmt.Errorf("it is from %s to %s, expected one from a customer to %s", sale.Payer, sale.Payee, w.config.Key.GetAddress())
+	case refund.Receipt != nil:
+		if _, err = c.config.Network.VerifyReceipt(sale, refund.Receipt, ExpectAnySale()); err != nil {
+			_, _ = c.GetLatestCheckpoint(ctx) // It verifies any change of the validators. The second check reports a failure.
+			_, err = c.config.Network.VerifyReceipt(sale, refund.Receipt, ExpectAnySale())
+		}
+	default:
+		observation := c.newObservation(sale, subjectPayment)
+		observation.endsAt = claimPending | claimForgotten
+		_, err = observation.runUntilOutcome(ctx, ExpectAnySale())
+	}
+	if err != nil {
+		return &DeclinedError{Code: CodeSaleUnverified, Detail: "the payment of the sale is not verified as final; an old one needs its receipt: " + err.Error()}
+	}
+	return nil
+}
+
+func (w *Wallet) reserveRefund(entry *walletlog.RefundEntry, saleAmount uint64, till Till) error {
+	var decline error
+	err := w.refunds.ReserveRefund(entry, func(sums walletlog.RefundSums) bool {
+		if rest := saleAmount - sums.Sale; entry.Amount > rest {
+			decline = &DeclinedError{Code: CodeRefundExceedsSale, Detail: fmt.Sprintf("the refund is %s, and %s of the sale's %s is left",
+				payment.FormatAmount(entry.Amount), payment.FormatAmount(rest), payment.FormatAmount(saleAmount))}
+		} else if rest := till.DailyLimit - min(sums.Till, till.DailyLimit); till.DailyLimit != 0 && entry.Amount > rest {
+			decline = &DeclinedError{Code: CodeDailyLimitExceeded, Detail: fmt.Sprintf("the refund is %s, and till %s has %s left until midnight UTC",
+				payment.FormatAmount(entry.Amount), till.Name, payment.FormatAmount(rest))}
+		}
+		return decline == nil
+	})
+	return cmp.Or(err, decline)
+}
+
+// payRefund ignores a failure to update the entry, which then stays reserved, so that the next call repeats the update.
+func (w *Wallet) payRefund(ctx context.Context, request payment.Request, entry *walletlog.RefundEntry, isNew bool) (payment.Signed, Result, error) {
+	signed, result, err := w.Send(ctx, request)
+	_, isRefused := errors.AsType[*RefusedError](err)
+	switch isVerified := result.Evidence != EvidenceTrust; {
+	case err == nil && isVerified:
+		entry.Paid = &walletlog.PaidRefund{Payment: signed, Epoch: result.Epoch, PaidAt: cmp.Or(result.PaidAt, time.Now().UTC())}
+		_ = w.refunds.RecordPayment(entry)
+	case isRefused && isVerified, signed.Amount == 0 && isNew:
+		_ = w.refunds.ReleaseRefund(entry)
+	}
+	return signed, result, err
+}

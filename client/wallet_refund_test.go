@@ -1,0 +1,186 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/walletlog"
+	"voltra.dev/voltra/payment"
+)
+
+// newRefund has the receipt of a sale of saleAmount to payerKey.
+func (f *fakeNetwork) newRefund(saleAmount uint64, id string, amount uint64) payment.Refund {
+	sale := payment.Payment{Payer: shop, Payee: payerKey.GetAddress(), Amount: saleAmount, ExpiresAt: 4e9, Reference: payment.Reference{7}}
+	return payment.Refund{Sale: payment.Signed{Payment: sale}, ID: id, Amount: amount, Receipt: new(f.buildReceipt(sale.ComputeID(f.GetID()), f.quorum))}
+}
+
+func requireRefund(t *testing.T, wallet *Wallet, refund payment.Refund, isRepeat bool) {
+	t.Helper()
+	signed, result, err := wallet.Refund(t.Context(), refund)
+	require.NoError(t, err)
+	require.Equal(t, []any{refund.Sale.Payer, refund.Amount, isRepeat}, []any{signed.Payee, signed.Amount, result.IsRepeat})
+}
+
+func requireRefundError(t *testing.T, wallet *Wallet, refund payment.Refund, expectedText string) {
+	t.Helper()
+	_, _, err := wallet.Refund(t.Context(), refund)
+	require.ErrorContains(t, err, expectedText)
+}
+
+func TestRefundIsPaidOnceAndAtMostTheSale(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		requireRefund(t, wallet, f.newRefund(350, "a", 100), false)
+		requireRefund(t, wallet, f.newRefund(350, "b", 100), false)
+		time.Sleep(2 * DefaultRetention)
+		wallet = f.reopenWallet(t, wallet, f.serveHonestly)
+		requireRefund(t, wallet, f.newRefund(350, "a", 100), true)
+		requireRefundError(t, wallet, f.newRefund(350, "a", 101), CodeRefundIDConflict)
+		requireRefundError(t, wallet, f.newRefund(351, "a", 100), CodeRefundIDConflict)
+		requireRefundError(t, wallet, f.newRefund(350, "c", 151), CodeRefundExceedsSale)
+		requireRefund(t, wallet, f.newRefund(350, "c", 150), false)
+		f.requireDebit(t, 350)
+	})
+}
+
+func TestRefundNeedsAVerifiedSaleOfTheAccount(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		enlarged, unpaid, foreign := f.newRefund(350, "a", 100), f.newRefund(350, "a", 100), f.newRefund(350, "a", 100)
+		enlarged.Sale.Amount++
+		unpaid.Receipt = nil
+		foreign.Sale.Payee = payment.NewKey([32]byte{9}).GetAddress()
+		foreign.Receipt = new(f.buildReceipt(foreign.Sale.ComputeID(f.GetID()), f.quorum))
+		for _, refund := range []payment.Refund{enlarged, unpaid, foreign} {
+			requireRefundError(t, wallet, refund, CodeSaleUnverified)
+		}
+		f.requireDebit(t, 0)
+	})
+}
+
+// The duplicate of a ranged payment is verified as paid too.
+func TestSignaturesOfOneRequestShareTheCapOfRefunds(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, request := f.openWallet(t, getWalletPath(t), f.serveHonestly), newRangedRequest(350, 1)
+		request.Payee = payerKey.GetAddress()
+		for nonce, expectedText := range []string{"", CodeRefundExceedsSale} {
+			refund := payment.Refund{Sale: payment.Signed{Payment: request.NewRangedPayment()}, ID: fmt.Sprint(nonce), Amount: 350}
+			refund.Sale.Payer, refund.Sale.Nonce = shop, uint16(nonce)
+			refund.Receipt = new(f.buildReceipt(refund.Sale.ComputeID(f.GetID()), f.quorum))
+			if expectedText == "" {
+				requireRefund(t, wallet, refund, false)
+			} else {
+				requireRefundError(t, wallet, refund, expectedText)
+			}
+		}
+	})
+}
+
+func TestUnknownRefundCountsUntilItIsRefused(t *testing.T) {
+	for name, wasDelivered := range map[string]bool{"request lost": false, "response lost": true} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+				handler := http.HandlerFunc(serveBadGateway)
+				if wasDelivered {
+					handler = f.dropResponse
+				}
+				wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(handler))
+				requireRefundError(t, wallet, f.newRefund(350, "a", 350), "is unknown")
+				time.Sleep(time.Hour)
+				wallet = f.reopenWallet(t, wallet, f.serveHonestly)
+				requireRefundError(t, wallet, f.newRefund(350, "b", 1), CodeRefundExceedsSale)
+				requireRefund(t, wallet, f.newRefund(350, "a", 350), false)
+				f.requireDebit(t, 350)
+			})
+		})
+	}
+}
+
+func TestRefusedOrUnsignedRefundCountsForNothing(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), serveBadGateway)
+		requireRefundError(t, wallet, f.newRefund(unfundedAmount, "a", unfundedAmount), "no payment was signed")
+		wallet = f.reopenWallet(t, wallet, f.serveHonestly)
+		requireRefundError(t, wallet, f.newRefund(unfundedAmount, "b", unfundedAmount), "is refused")
+		f.addFunds(1)
+		requireRefund(t, wallet, f.newRefund(unfundedAmount, "c", unfundedAmount), false)
+	})
+}
+
+func TestRefundFromBeforeTheRetentionIsNotSignedAgain(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(f.dropResponse))
+		requireRefundError(t, wallet, f.newRefund(350, "a", 100), "is unknown")
+		time.Sleep(DefaultRetention + time.Hour)
+		requireRefundError(t, f.reopenWallet(t, wallet, f.serveHonestly), f.newRefund(350, "a", 100), "check a statement")
+	})
+}
+
+func TestConcurrentRefundsStayWithinBothCaps(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		refundConcurrently := func(prefix string, till Till, expectedCode string) {
+			var group sync.WaitGroup
+			for index := range 40 {
+				group.Go(func() {
+					_, _, err := wallet.RefundAtTill(t.Context(), f.newRefund(150, fmt.Sprint(prefix, index/2), 10), till)
+					if declined, isDeclined := errors.AsType[*DeclinedError](err); err != nil && (!isDeclined || declined.Code != expectedCode) {
+						t.Error(err)
+					}
+				})
+			}
+			group.Wait()
+		}
+		refundConcurrently("a", Till{"first", 45}, CodeDailyLimitExceeded)
+		f.requireDebit(t, 40)
+		wallet = f.reopenWallet(t, wallet, f.serveHonestly)
+		refundConcurrently("b", Till{"first", 45}, CodeDailyLimitExceeded)
+		f.requireDebit(t, 40)
+		time.Sleep(24 * time.Hour)
+		refundConcurrently("c", Till{"first", 45}, CodeDailyLimitExceeded)
+		f.requireDebit(t, 80)
+		refundConcurrently("d", Till{"second", 1000}, CodeRefundExceedsSale)
+		f.requireDebit(t, 150)
+	})
+}
+
+func TestDamagedRefundIsAnError(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		requireRefund(t, wallet, f.newRefund(350, "a", 123), false)
+		wallet = f.reopenWallet(t, wallet, f.serveHonestly)
+		path := wallet.config.Path + walletlog.RefundsSuffix
+		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(requireValue(os.ReadFile(path)), []byte("123"), []byte("103")), 0o600))
+		requireRefundError(t, wallet, f.newRefund(350, "b", 240), "corrupt")
+	})
+}
+
+func TestTillVerifiesTheAnswerOfTheRefundService(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		refund := f.newRefund(350, "a", 100)
+		request := refund.GetRequest(f.GetID())
+		require.Equal(t, "REFERENCE", request.Reference.String(), "refund.test.js has the same value")
+		requestRefund := func(amount uint64, isRepeat bool, gateway http.HandlerFunc) (Result, error) {
+			signed, id := payerKey.Sign(f.GetID(), payment.Payment{Payee: request.Payee, Amount: amount, Reference: request.Reference, ExpiresAt: 4e9})
+			c := f.newClient(t, routeRequests("/v1/refunds", func(writer http.ResponseWriter, _ *http.Request) {
+				writeJSON(writer, http.StatusOK, payment.RefundResponse{PaymentID: id, Payment: signed, Status: payment.StatusFinal, IsRepeat: isRepeat})
+			}, gateway))
+			_, result, err := c.RequestRefund(t.Context(), RefundService{URL: c.config.Gateways[0]}, refund)
+			return result, err
+		}
+		_, err := requestRefund(99, false, f.serveHonestly)
+		require.ErrorContains(t, err, "not that of the refund")
+		_, err = requestRefund(100, false, serveBadGateway)
+		requireOutcome(t, err, "unknown")
+		require.Equal(t, EvidenceTrust, requireValue(requestRefund(100, true, serveBadGateway)).Evidence)
+		require.Equal(t, EvidenceAttestations, requireValue(requestRefund(100, false, f.serveHonestly)).Evidence)
+	})
+}

@@ -1,0 +1,151 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"voltra.dev/voltra/client"
+	"voltra.dev/voltra/internal/cli"
+	"voltra.dev/voltra/internal/inputfile"
+	"voltra.dev/voltra/payment"
+)
+
+// refundTimeout covers the verification of the sale and the refund.
+const refundTimeout = 2 * client.DefaultTimeout
+
+type refundFlags struct {
+	walletFlags
+	id, amount, paymentID string
+	serviceURL, tokenPath string
+}
+
+func newPaymentRefundCommand() *cobra.Command {
+	var flags refundFlags
+	command := &cobra.Command{
+		Use:   "refund SALE --id REFUND_ID (--key FILE | --service URL --token FILE)",
+		Short: "Pay all or part of a sale back to its payer, once",
+		Long: "Verify a sale, pay all or part of it back to its payer, and verify that payment. SALE is a file with the receipt\n" +
+			"or the signed payment, or the request URI. A sale that the gateways have forgotten needs its receipt.\n\n" +
+			"Repeating the command with the same --id pays nothing, and a further refund needs its own. The refunds of a sale\n" +
+			"never exceed its amount. Both hold within one wallet file, so several tills share one 'voltra refund-service'." + exitCodeHelp +
+			"\nExit code 3 with the status declined means that nothing was signed.",
+		Example: "  voltra payment refund receipt.json --id return-1 --amount 1.00 --key shop.key\n" +
+			"  voltra payment refund \"$request\" --id return-1 --service https://office.example:7500 --token till.token",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error { return flags.runRefund(command, arguments[0]) },
+	}
+	flags.walletFlags.addFlags(command)
+	flags.timeout, command.Flags().Lookup("timeout").DefValue = refundTimeout, refundTimeout.String()
+	flags.addConfirmationFlag(command)
+	command.Flags().StringVar(&flags.id, "id", "", "refund ID, which no other refund of the sale's reference has")
+	command.Flags().StringVar(&flags.amount, "amount", "", "amount, such as 1.00 (default: that of the sale)")
+	command.Flags().StringVar(&flags.paymentID, "payment", "", "ID of the payment to refund, if SALE is a request URI with several")
+	command.Flags().StringVar(&flags.serviceURL, "service", "", "base URL of the shop's refund service, instead of --key")
+	command.Flags().StringVar(&flags.tokenPath, "token", "", "file with this till's token for --service")
+	command.MarkFlagsOneRequired("key", "service")
+	command.MarkFlagsMutuallyExclusive("key", "service")
+	command.MarkFlagsRequiredTogether("service", "token")
+	return command
+}
+
+func (f *refundFlags) runRefund(command *cobra.Command, sale string) (err error) {
+	refund, start := payment.Refund{ID: f.id}, time.Now()
+	if f.id == "" {
+		return cli.NewUsageError("--id is required")
+	} else if f.amount != "" {
+		if refund.Amount, err = payment.ParseAmount(f.amount); err != nil {
+			return cli.ExitError{Code: cli.ExitUsage, Err: err}
+		}
+	}
+	request, isURI := payment.Request{}, strings.HasPrefix(strings.ToLower(strings.TrimSpace(sale)), payment.RequestScheme+":")
+	if isURI {
+		if request, err = payment.ParseRequest(sale); err != nil {
+			return cli.ExitError{Code: cli.ExitUsage, Err: err}
+		}
+	} else if f.paymentID != "" {
+		return cli.NewUsageError("--payment needs a request URI as SALE, because a file names its payment")
+	} else if refund.Sale, refund.Receipt, err = readSaleFile(command, sale); err != nil {
+		return err
+	}
+	run := func(session clientSession, pay func() (payment.Signed, client.Result, error)) error {
+		if isURI {
+			if refund.Sale.Payment, err = f.findSalePayment(session, request); err != nil {
+				return err
+			}
+		}
+		refund.Amount = cmp.Or(refund.Amount, refund.Sale.Amount)
+		if err := refund.Validate(); err != nil {
+			return cli.ExitError{Code: cli.ExitUsage, Err: err}
+		}
+		signed, result, err := pay()
+		if signed.Amount == 0 { // No payment was signed.
+			return printOutcome(command, nil, result, adviseConfirmation(err), start)
+		}
+		return printOutcome(command, &signed, result, err, start)
+	}
+	if f.serviceURL == "" {
+		return f.runWallet(command, func(session clientSession, wallet *client.Wallet) error {
+			return run(session, func() (payment.Signed, client.Result, error) { return wallet.Refund(session.ctx, refund) })
+		})
+	}
+	token, err := inputfile.ReadText(f.tokenPath, maxSecretFileBytes)
+	if err != nil {
+		return err
+	}
+	service := client.RefundService{URL: f.serviceURL, Token: strings.TrimSpace(string(token))}
+	if !strings.HasPrefix(service.URL, "http://") && !strings.HasPrefix(service.URL, "https://") {
+		return cli.NewUsageError("--service is %q, expected a URL such as https://office.example:7500", service.URL)
+	}
+	return f.runSession(command, func(session clientSession) error {
+		return run(session, func() (payment.Signed, client.Result, error) {
+			return session.RequestRefund(session.ctx, service, refund)
+		})
+	})
+}
+
+// readSaleFile reads the output of 'receipt fetch' or a signed payment.
+func readSaleFile(command *cobra.Command, path string) (sale payment.Signed, proof *payment.Receipt, err error) {
+	content, err := inputfile.ReadFileOrStdin(command.InOrStdin(), path, maxInputFileBytes)
+	if err != nil {
+		return sale, nil, err
+	}
+	if file, err := decodeReceiptFile(content); err == nil {
+		return *file.Payment, file.Receipt, nil
+	}
+	if err := json.Unmarshal(content, &sale); err != nil {
+		return sale, nil, fmt.Errorf("%s holds neither a receipt nor a payment: %w", path, err)
+	}
+	return sale, nil, nil
+}
+
+// findSalePayment returns the verified payment of request that --payment selects, or else its only one.
+func (f *refundFlags) findSalePayment(session clientSession, request payment.Request) (payment.Payment, error) {
+	sale := client.ExpectRequest(request)
+	if f.paymentID != "" {
+		id, err := payment.ParseID(f.paymentID)
+		if err != nil {
+			return payment.Payment{}, cli.NewUsageError("--payment: %w", err)
+		}
+		received, err := findInSale(session, id, sale)
+		return received.Payment, addExitCode(err)
+	}
+	received, err := session.WaitForPayments(session.ctx, sale)
+	if errors.Is(err, client.ErrNoPayment) {
+		return payment.Payment{}, cli.ExitError{Code: cli.ExitUnknown, Err: fmt.Errorf("%w; an old sale needs its receipt", err)}
+	} else if err != nil {
+		return payment.Payment{}, err
+	} else if len(received) == 1 {
+		return received[0].Payment, nil
+	}
+	var choices string
+	for _, listed := range received {
+		choices += fmt.Sprintf("\n  %s  %s from %s", listed.PaymentID, payment.FormatAmount(listed.Payment.Amount), listed.Payment.Payer)
+	}
+	return payment.Payment{}, cli.NewUsageError("the request has several payments; select one with --payment:%s", choices)
+}

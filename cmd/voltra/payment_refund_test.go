@@ -1,0 +1,71 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"strings"
+	"sync"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/client"
+	"voltra.dev/voltra/internal/cli"
+)
+
+func checkRefundWithKey(f *payerFixture) {
+	request, signedPath, receiptPath := f.requestPayment("--payee", f.shop, "--amount", "3.50"), f.getPath("sale.json"), f.getPath("receipt.json")
+	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "send", request, "--key", f.key, "-o", signedPath)
+	f.requireOutput(cli.ExitSuccess, "", "receipt", "fetch", signedPath, "-o", receiptPath)
+	refund := func(expectedCode int, expectedText, sale string, flags ...string) {
+		f.Helper()
+		f.requireOutput(expectedCode, expectedText, append([]string{"payment", "refund", sale, "--key", f.getPath("shop.key")}, flags...)...)
+	}
+	refund(cli.ExitSuccess, `"attestations"`, request, "--id", "1", "--amount", "1")
+	refund(cli.ExitSuccess, `"attestations"`, signedPath, "--id", "2", "--amount", "1")
+	refund(cli.ExitSuccess, `"repeat": true`, receiptPath, "--id", "1", "--amount", "1")
+	refund(cli.ExitRefused, client.CodeRefundExceedsSale, receiptPath, "--id", "3")
+	f.requireShopBalance(150)
+}
+
+// startRefundService returns the process and its URL.
+func (f *payerFixture) startRefundService() (*exec.Cmd, string) {
+	command := newVoltraCommand(f.T, f.addNetworkFlags([]string{"refund-service", "run", "--key", f.getPath("shop.key"), "--tills", f.getPath("tills"), "--listen", "127.0.0.1:0"})...)
+	output, err := command.StdoutPipe()
+	require.NoError(f, err)
+	require.NoError(f, command.Start())
+	var started struct{ URL string }
+	require.NoError(f, json.NewDecoder(output).Decode(&started))
+	return command, started.URL
+}
+
+// Each of the tills asks for an eighth of the sale, before and after a crash of the service.
+func checkRefundService(f *payerFixture) {
+	const tillCount = 10
+	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "send", "--payee", f.shop, "--amount", "100", "--key", f.key)
+	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "send", "--payee", f.shop, "--amount", "8", "--key", f.key, "-o", f.getPath("sale.json"))
+	getTokenPath := func(index int) string { return f.getPath(fmt.Sprint("token", index)) }
+	for index := range tillCount {
+		f.requireExit(cli.ExitSuccess, "refund-service", "add-till", fmt.Sprint("till-", index), "--tills", f.getPath("tills"), "--daily-limit", "5", "-o", getTokenPath(index))
+	}
+	for _, expectedRepeatCount := range []int{0, 8} {
+		service, url := f.startRefundService()
+		outputs := make([]string, tillCount)
+		var group sync.WaitGroup
+		for index := range outputs {
+			group.Go(func() {
+				outputs[index] = runVoltra(f.T, f.addNetworkFlags([]string{
+					"payment", "refund", f.getPath("sale.json"), "--id", fmt.Sprint(index), "--amount", "1", "--service", url, "--token", getTokenPath(index),
+				})...).stdout
+			})
+		}
+		group.Wait()
+		require.NoError(f, service.Process.Kill())
+		require.Error(f, service.Wait())
+		output := strings.Join(outputs, "")
+		require.Equal(f, []int{8, 2, expectedRepeatCount}, []int{
+			strings.Count(output, `"status": "final"`), strings.Count(output, client.CodeRefundExceedsSale), strings.Count(output, `"repeat": true`),
+		}, output)
+	}
+	f.requireShopBalance(10000)
+}

@@ -1,0 +1,168 @@
+package walletlog
+
+// The refunds of a wallet are a bbolt database beside the log. Each value ends with the CRC-32C of its key and itself.
+//
+//	refunds: sale's reference 16 | refund ID -> RefundEntry as JSON
+//	sums:    "s" | sale ID 32, or "t" | Unix day u64 | till -> the reserved and paid amount, as JSON
+//
+// An amount is reserved before its payment is signed, and is released only once no payment of it can apply.
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"go.etcd.io/bbolt"
+
+	"voltra.dev/voltra/payment"
+)
+
+// RefundsSuffix follows the path of a log in the path of its refunds.
+const RefundsSuffix = ".refunds"
+
+var refundsBucket, sumsBucket = []byte("refunds"), []byte("sums")
+
+var errCorruptRefunds = errors.New("the file is corrupt, so the wallet cannot tell which refunds it has paid; restore a current copy")
+
+// RefundEntry is one reserved or paid refund.
+type RefundEntry struct {
+	SaleReference payment.Reference `json:"sale_reference"`
+	SaleID        payment.ID        `json:"sale_id"`
+	ID            string            `json:"id"`
+	Amount        uint64            `json:"amount"`
+	Till          string            `json:"till,omitempty"`
+	ReservedAt    time.Time         `json:"reserved_at"`
+	// Paid is nil until the payment is verified as final.
+	Paid *PaidRefund `json:"paid,omitempty"`
+}
+
+// PaidRefund is the final payment of a refund.
+type PaidRefund struct {
+	Payment payment.Signed `json:"payment"`
+	Epoch   uint64         `json:"epoch"`
+	PaidAt  time.Time      `json:"paid_at"`
+}
+
+// RefundSums holds the reserved and paid amounts of the sale of an entry, and of its till on its UTC day.
+type RefundSums struct{ Sale, Till uint64 }
+
+func (e *RefundEntry) encodeKey() []byte { return slices.Concat(e.SaleReference[:], []byte(e.ID)) }
+
+func (e *RefundEntry) encodeSumKeys() (sale, till []byte) {
+	day := binary.BigEndian.AppendUint64([]byte("t"), uint64(e.ReservedAt.Unix()/(24*60*60)))
+	return append([]byte("s"), e.SaleID[:]...), append(day, e.Till...)
+}
+
+// Refunds is an open file. It is safe for concurrent use, and each change is durable when its method returns.
+type Refunds struct {
+	path     string
+	database *bbolt.DB
+}
+
+// OpenRefunds opens or creates the refunds of the log, whose lock covers them.
+func (l *Log) OpenRefunds() (*Refunds, error) {
+	r := &Refunds{path: l.path + RefundsSuffix}
+	err := r.runGuarded(func() (err error) {
+		if r.database, err = openDatabase(r.path); err != nil {
+			return err
+		}
+		return r.database.Update(func(transaction *bbolt.Tx) error {
+			_, refundsError := transaction.CreateBucketIfNotExists(refundsBucket)
+			_, sumsError := transaction.CreateBucketIfNotExists(sumsBucket)
+			return errors.Join(refundsError, sumsError)
+		})
+	})
+	if err != nil && r.database != nil {
+		return nil, errors.Join(err, r.Close())
+	} else if err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Refunds) runGuarded(operation func() error) error {
+	return runGuarded("refunds "+r.path, errCorruptRefunds, operation)
+}
+
+// FindRefund returns the entry with the SaleReference and the ID of selected, or nil, and the sums of selected.
+func (r *Refunds) FindRefund(selected *RefundEntry) (stored *RefundEntry, sums RefundSums, err error) {
+	err = r.runGuarded(func() error {
+		return r.database.View(func(transaction *bbolt.Tx) error {
+			var sumsError error
+			sums, sumsError = readSums(transaction, selected)
+			return errors.Join(sumsError, readValue(transaction.Bucket(refundsBucket), selected.encodeKey(), &stored))
+		})
+	})
+	return stored, sums, err
+}
+
+// ReserveRefund adds an entry that FindRefund has not found, unless isAllowed rejects the sums without it.
+func (r *Refunds) ReserveRefund(added *RefundEntry, isAllowed func(RefundSums) bool) error {
+	return r.updateFile(func(transaction *bbolt.Tx) error {
+		sums, err := readSums(transaction, added)
+		if err != nil || !isAllowed(sums) {
+			return err
+		}
+		sums = RefundSums{sums.Sale + added.Amount, sums.Till + added.Amount}
+		return errors.Join(writeSums(transaction, added, sums), writeValue(transaction.Bucket(refundsBucket), added.encodeKey(), added))
+	})
+}
+
+// RecordPayment stores the field Paid of a reserved entry.
+func (r *Refunds) RecordPayment(paid *RefundEntry) error {
+	return r.updateFile(func(transaction *bbolt.Tx) error {
+		return writeValue(transaction.Bucket(refundsBucket), paid.encodeKey(), paid)
+	})
+}
+
+// ReleaseRefund removes a reserved entry.
+func (r *Refunds) ReleaseRefund(released *RefundEntry) error {
+	return r.updateFile(func(transaction *bbolt.Tx) error {
+		sums, err := readSums(transaction, released)
+		sums = RefundSums{sums.Sale - released.Amount, sums.Till - released.Amount}
+		return errors.Join(err, writeSums(transaction, released, sums), transaction.Bucket(refundsBucket).Delete(released.encodeKey()))
+	})
+}
+
+func (r *Refunds) updateFile(update func(*bbolt.Tx) error) error {
+	return r.runGuarded(func() error { return r.database.Update(update) })
+}
+
+// Close closes the file.
+func (r *Refunds) Close() error { return r.database.Close() }
+
+func readSums(transaction *bbolt.Tx, entry *RefundEntry) (sums RefundSums, err error) {
+	saleKey, tillKey := entry.encodeSumKeys()
+	bucket := transaction.Bucket(sumsBucket)
+	err = errors.Join(readValue(bucket, saleKey, &sums.Sale), readValue(bucket, tillKey, &sums.Till))
+	return sums, err
+}
+
+func writeSums(transaction *bbolt.Tx, entry *RefundEntry, sums RefundSums) error {
+	saleKey, tillKey := entry.encodeSumKeys()
+	bucket := transaction.Bucket(sumsBucket)
+	return errors.Join(writeValue(bucket, saleKey, sums.Sale), writeValue(bucket, tillKey, sums.Till))
+}
+
+// readValue leaves destination unchanged if key is absent.
+func readValue(bucket *bbolt.Bucket, key []byte, destination any) error {
+	value := bucket.Get(key)
+	if value == nil {
+		return nil
+	} else if len(value) < crc32.Size || !hasValidCRC(slices.Concat(key, value)) {
+		return errCorruptRefunds
+	}
+	return json.Unmarshal(value[:len(value)-crc32.Size], destination)
+}
+
+func writeValue(bucket *bbolt.Bucket, key []byte, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("encode refund: %w", err)
+	}
+	return bucket.Put(key, appendCRC(slices.Concat(key, encoded), 0)[len(key):])
+}
