@@ -22,8 +22,8 @@ func NewReference() (payment.Reference, payment.Secret) {
 //
 // The outcome stays unknown while an earlier sequence number of the payer is unspent. A payer that
 // has a Wallet calls Wallet.Cancel instead.
-func (c *Client) CancelWithKey(ctx context.Context, signed *payment.Signed, key *payment.Key, expected ...Sale) (Result, error) {
-	void, err := key.SignVoid(c.config.Network.GetID(), signed)
+func (c *Client) CancelWithKey(ctx context.Context, signed *payment.Signed, key payment.Signer, expected ...Sale) (Result, error) {
+	void, err := payment.SignVoid(key, c.config.Network.GetID(), signed)
 	if err != nil {
 		return Result{PaymentID: signed.ComputeID(c.config.Network.GetID())}, err
 	}

@@ -35,7 +35,8 @@ var ErrWalletClosed = errors.New("wallet is closed")
 // WalletConfig configures a Wallet.
 type WalletConfig struct {
 	Client *Client
-	Key    *payment.Key
+	// Key is a *payment.Key, or a signer such as an HSM. The wallet signs one payment at a time.
+	Key payment.Signer
 	// Path is the wallet's file. It holds no secret. Use one file per key and network on each device. After some
 	// thousand payments, Path + ".index" holds the older ones; copy and back up the two together.
 	Path string

@@ -57,6 +57,8 @@ func (w *Wallet) describeFailure(ctx context.Context, reply *walletstate.Reply) 
 		return fmt.Errorf("no payment was signed: %w", ctx.Err())
 	case walletstate.FailureWrite:
 		return w.log.Sync()
+	case walletstate.FailureSigner:
+		return fmt.Errorf("no payment was signed: %w", reply.SignerError)
 	case walletstate.FailureRequestExpired:
 		return fmt.Errorf("the request expired at %s, and the clock of this device shows %s%s",
 			payment.FormatTime(reply.ExpiresAt), payment.FormatTime(uint64(time.Now().Unix())), checks.describeClock())

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"voltra.dev/voltra/internal/walletstate"
@@ -60,6 +61,7 @@ func (w *Wallet) sendTask(ctx context.Context, task *walletstate.Task) (Result, 
 		}
 	}
 	var s *submission
+	var signerError error
 	switch task.Kind {
 	case walletstate.TaskObserve:
 		s = c.newObservation(&task.Signed.Payment, subjectPayment)
@@ -68,11 +70,14 @@ func (w *Wallet) sendTask(ctx context.Context, task *walletstate.Task) (Result, 
 		s = c.newObservation(&task.Signed.Payment, subjectVoid)
 	case walletstate.TaskCancel:
 		s = c.newSubmission(&task.Signed)
-		s.void = w.signVoid(&task.Signed)
+		s.void, signerError = w.signVoid(&task.Signed)
 	default:
 		if s = c.newSubmission(&task.Signed); task.IsExpired {
-			s.expiryVoid = w.signVoid(&task.Signed)
+			s.expiryVoid, signerError = w.signVoid(&task.Signed)
 		}
+	}
+	if signerError != nil {
+		return s.result, &OutcomeUnknownError{PaymentID: s.id, Cause: fmt.Errorf("its void is not signed: %w", signerError)}
 	}
 	if s.endsAt |= claimForgotten; task.Call == 0 && task.Kind != walletstate.TaskSubmit {
 		s.endsAt |= claimUnreachable
@@ -86,9 +91,9 @@ func (w *Wallet) sendTask(ctx context.Context, task *walletstate.Task) (Result, 
 	return result, err
 }
 
-func (w *Wallet) signVoid(target *payment.Signed) *payment.Void {
-	void, _ := w.config.Key.SignVoid(w.config.Client.config.Network.GetID(), target) // The payer's key cannot fail.
-	return &void
+func (w *Wallet) signVoid(target *payment.Signed) (*payment.Void, error) {
+	void, err := payment.SignVoid(w.config.Key, w.config.Client.config.Network.GetID(), target)
+	return &void, err
 }
 
 func (w *Wallet) computeID(signed *payment.Signed) payment.ID {

@@ -37,30 +37,22 @@ func (k *Key) GetAddress() Address { return k.account }
 // GetPublicKey differs from GetAddress only after WithAccount.
 func (k *Key) GetPublicKey() Address { return Address(k.privateKey[ed25519.SeedSize:]) }
 
-// getSignerCredential returns the value of Credentials.Signer for the key.
-func (k *Key) getSignerCredential() Address {
-	if k.account == k.GetPublicKey() {
-		return Address{}
-	}
-	return k.GetPublicKey()
-}
-
 // SignDigest signs the SHA-256 of a message that starts with its own domain.
 func (k *Key) SignDigest(digest Hash) Signature {
 	return Signature(ed25519.Sign(k.privateKey, digest[:]))
 }
 
-// Sign sets fields.Payer to the address of the key and signs the payment. It raises Sequence to MinSequence.
+// CreateSignature implements Signer. It never fails.
+func (k *Key) CreateSignature(digest Hash) (Signature, error) { return k.SignDigest(digest), nil }
+
+// Sign is SignPayment with the key.
 func (k *Key) Sign(network NetworkID, fields Payment) (Signed, ID) {
-	fields.Payer, fields.Sequence = k.GetAddress(), max(fields.Sequence, fields.MinSequence)
-	return k.signPayment(network, fields, Credentials{})
+	signed, id, _ := SignPayment(k, network, fields) // A Key never fails.
+	return signed, id
 }
 
 func (k *Key) signPayment(network NetworkID, fields Payment, credentials Credentials) (Signed, ID) {
-	id := fields.ComputeID(network)
-	signed := Signed{Payment: fields, Signature: k.SignDigest(Hash(id))}
-	credentials.Signer = k.getSignerCredential()
-	signed.SetCredentials(credentials)
+	signed, id, _ := signFields(k, network, fields, credentials) // A Key never fails.
 	return signed, id
 }
 

@@ -93,21 +93,30 @@ func (s Secret) SignVoid(network NetworkID, target *Signed) (Void, error) {
 	return void.ConcealCredentials(network)
 }
 
-// SignVoid returns a void of a payment whose payer or payee is the address of the key.
-// For the payee, the error is ErrInvalidSignature if that is the error of target.Verify.
+// SignVoid is the function SignVoid with the key.
 func (k *Key) SignVoid(network NetworkID, target *Signed) (Void, error) {
+	return SignVoid(k, network, target)
+}
+
+// SignVoid returns a void of a payment whose payer or payee is the address of signer.
+// For the payee, the error is ErrInvalidSignature if that is the error of target.Verify.
+func SignVoid(signer Signer, network NetworkID, target *Signed) (Void, error) {
 	void, credentials := Void{Target: *target}, target.GetCredentials()
-	switch k.GetAddress() {
+	switch signer.GetAddress() {
 	case target.Payer:
 		void.Authority, void.Target.Signature = AuthorityPayer, Signature{}
-		credentials.Signer = k.getSignerCredential()
+		credentials.Signer = getSignerCredential(signer)
 	case target.Payee:
-		void.Authority, credentials.PayeeSigner = AuthorityPayee, k.getSignerCredential()
+		void.Authority, credentials.PayeeSigner = AuthorityPayee, getSignerCredential(signer)
 	default:
-		return Void{}, fmt.Errorf("the key's address %s is neither the payer nor the payee of the payment", k.GetAddress())
+		return Void{}, fmt.Errorf("the key's address %s is neither the payer nor the payee of the payment", signer.GetAddress())
 	}
 	void.Target.SetCredentials(credentials)
-	copy(void.Proof[:], k.signVoidDigest(target.ComputeID(network)))
+	proof, err := signer.CreateSignature(ComputeVoidDigest(target.ComputeID(network)))
+	if err != nil {
+		return Void{}, err
+	}
+	copy(void.Proof[:], proof[:])
 	return void.ConcealCredentials(network)
 }
 

@@ -105,7 +105,11 @@ func (m *Machine) fillGaps() {
 			return
 		}
 		fields := payment.Payment{Sequence: sequence, Payee: m.config.Key.GetAddress(), Amount: 1, ExpiresAt: expiresAt}
-		m.startBackgroundTask(m.signPayment(fields, Record{IsFiller: true}), TaskSubmit)
+		filler, err := m.signPayment(fields, Record{IsFiller: true})
+		if err != nil { // The next purchase tries again.
+			return
+		}
+		m.startBackgroundTask(filler, TaskSubmit)
 		for _, open := range m.unresolved[m.countUnresolvedUpTo(sequence):] {
 			if open.State == StatePending && open.isBeingCancelled() && !open.hasTask() { // Its void has waited for that coin.
 				m.startBackgroundTask(open, TaskCancel)
@@ -114,12 +118,14 @@ func (m *Machine) fillGaps() {
 	}
 }
 
-func (m *Machine) signPayment(fields payment.Payment, record Record) *entry {
+func (m *Machine) signPayment(fields payment.Payment, record Record) (signed *entry, err error) {
 	record.State = StatePending
-	record.Signed, _ = m.config.Key.Sign(m.config.Network, fields)
-	signed := m.addEntry(record.Signed)
+	if record.Signed, _, err = payment.SignPayment(m.config.Key, m.config.Network, fields); err != nil {
+		return nil, err
+	}
+	signed = m.addEntry(record.Signed)
 	m.storeRecord(signed, record)
-	return signed
+	return signed, nil
 }
 
 // discardEntry stops asking for the outcome of a payment or its void, and assumes that it has spent a coin unless it is premature.

@@ -148,6 +148,8 @@ type Reply struct {
 	IsRepeat bool
 	// Uncancelled holds the earlier payments of FailureSubmissionUnconfirmed.
 	Uncancelled []payment.Signed
+	// SignerError is the cause of FailureSigner.
+	SignerError error
 	// PaymentID is the subject of FailureNotPending, and ExpiresAt that of FailureRequestExpired.
 	PaymentID payment.ID
 	ExpiresAt uint64
@@ -161,6 +163,7 @@ const (
 	FailureNone Failure = iota
 	FailureInterrupted
 	FailureWrite
+	FailureSigner
 	FailureRequestExpired
 	FailureUnfunded
 	FailureSequenceUnknown // The file is empty, and no gateway has reported the account.

@@ -13,7 +13,7 @@ import (
 // Config holds the constants of one Machine.
 type Config struct {
 	Network payment.NetworkID
-	Key     *payment.Key
+	Key     payment.Signer
 	// Retention is how long after a skipped coin an exact payment needs the caller's confirmation.
 	Retention time.Duration
 	// KeepSigned forbids the cancellation and the replacement of a payment that a shop holds.

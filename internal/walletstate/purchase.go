@@ -202,10 +202,17 @@ func (p *purchase) signNewPayment(m *Machine) Reply {
 	} else {
 		fields.Sequence = sequence
 	}
+	var record Record
 	if p.IsHandOver {
-		return Reply{IsDone: true, Record: m.signPayment(fields, Record{HandedOverAtMillis: m.now.UnixMilli()}).Record}
+		record.HandedOverAtMillis = m.now.UnixMilli()
 	}
-	p.stage, p.submitted, p.isNew, p.isRepeat = stageOutcome, m.signPayment(fields, Record{}), true, false
+	signed, err := m.signPayment(fields, record)
+	if err != nil {
+		return Reply{IsDone: true, Failure: FailureSigner, SignerError: err}
+	} else if p.IsHandOver {
+		return Reply{IsDone: true, Record: signed.Record}
+	}
+	p.stage, p.submitted, p.isNew, p.isRepeat = stageOutcome, signed, true, false
 	if m.startCallTask(p.Call, p.submitted); !p.isRanged() {
 		m.pipeline.inFlight[p.submitted] = struct{}{}
 	}

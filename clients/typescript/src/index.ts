@@ -6,7 +6,7 @@ export type { Checkpoint } from "./header.js";
 export type { History, HistoryBalance, HistoryEntry } from "./history_proof.js";
 export { type Genesis, Network } from "./network.js";
 export {
-  type FieldsToSign, Key, type Payment, type Sale, type SignedPayment, computePaymentId, createReference, encodePayment, formatPayment, parsePayment,
+  type FieldsToSign, Key, type Payment, type Sale, type SignedPayment, type Signer, computePaymentId, createReference, encodePayment, formatPayment, parsePayment,
 } from "./payment.js";
 export type { RangedFields } from "./ranged.js";
 export { ReadAccess, createReadGrant } from "./read_access.js";

@@ -144,12 +144,30 @@ export function createReference(): string {
   return encodeHex(crypto.getRandomValues(new Uint8Array(16)));
 }
 
+/** An Ed25519 key that stays elsewhere, as in an HSM or in a CryptoKey that is not extractable. */
+export interface Signer {
+  /** The public key, as encodeAddress returns it. */
+  address: string;
+  /** Returns the Ed25519 signature of message. */
+  signMessage(message: Bytes): Promise<Uint8Array>;
+}
+
 /** The private key of an account. */
 export class Key {
-  readonly #privateKey: CryptoKey;
+  readonly #signMessage: Signer["signMessage"];
 
-  private constructor(privateKey: CryptoKey, readonly address: string) {
-    this.#privateKey = privateKey;
+  private constructor(signMessage: Signer["signMessage"], readonly address: string) {
+    this.#signMessage = signMessage;
+  }
+
+  /** Returns a key that stays with signer. It verifies each signature. */
+  static wrapSigner(signer: Signer): Key {
+    const publicKey = decodeAddress(signer.address);
+    return new Key(async (message) => {
+      const signature = new Uint8Array(await signer.signMessage(message));
+      if (signature.length !== 64 || !(await verifyByZip215(publicKey, message, signature))) throw new Error(`the signer has returned an invalid signature for key ${signer.address}`);
+      return signature;
+    }, encodeAddress(publicKey));
   }
 
   /** Imports a 32-byte Ed25519 seed. */
@@ -157,7 +175,7 @@ export class Key {
     checkBytes(seed, 32, "seed");
     const privateKey = await crypto.subtle.importKey("pkcs8", concatenateBytes(PKCS8_PREFIX, seed), "Ed25519", true, ["sign"]);
     const { x } = await crypto.subtle.exportKey("jwk", privateKey);
-    return new Key(privateKey, encodeAddress(decodeBase64(x!.replaceAll("-", "+").replaceAll("_", "/"))));
+    return new Key(async (message) => new Uint8Array(await crypto.subtle.sign("Ed25519", privateKey, message)), encodeAddress(decodeBase64(x!.replaceAll("-", "+").replaceAll("_", "/"))));
   }
 
   /** Returns the publicly known key of a funded devnet wallet. */
@@ -194,10 +212,10 @@ export class Key {
   async signText(domain: "history/2" | "grant/1", text: string): Promise<string> {
     const message = encodeText(`voltra/${domain} ${text}`);
     if (message.length <= 32) throw new RangeError("text must start with a network ID");
-    return encodeHex(new Uint8Array(await crypto.subtle.sign("Ed25519", this.#privateKey, message)));
+    return encodeHex(await this.#signMessage(message));
   }
 
   async #signHash(...parts: Bytes[]): Promise<string> {
-    return encodeHex(new Uint8Array(await crypto.subtle.sign("Ed25519", this.#privateKey, await computeHash(...parts))));
+    return encodeHex(await this.#signMessage(await computeHash(...parts)));
   }
 }

@@ -224,7 +224,7 @@ func (c *customer) auditSales() {
 		}
 	}
 	c.sleepFor(2 * time.Second) // An account read can be 1 s old.
-	for key, expected := range map[*payment.Key]uint64{c.walletConfig.Key: c.balance, c.shopKey: genesis.TestWalletBalance + c.revenue} {
+	for key, expected := range map[payment.Signer]uint64{c.walletConfig.Key: c.balance, c.shopKey: genesis.TestWalletBalance + c.revenue} {
 		account, err := c.terminal.GetAccount(c.ctx, key.GetAddress())
 		if c.requireSuccess(err); err == nil && account.Balance != expected {
 			c.addViolation(promises.PromiseNotPaid, "account %s has %d, expected %d from the final payments", key.GetAddress(), account.Balance, expected)

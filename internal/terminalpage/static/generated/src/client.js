@@ -12,13 +12,14 @@ import { LinkMeter, MAX_SMALL_VALIDATOR_COUNT } from "./slow_link.js";
 import { NetworkCheck, queryReceipt } from "./query.js";
 import { MAX_LIFETIME_EPOCHS, MAX_RANGED_LIFETIME_SECONDS, computeLastEpoch } from "./ranged.js";
 import { Ranking } from "./ranking.js";
+import { describeRefund, postRefund } from "./refund.js";
 import { awaitRequestClosed, checkUnpaid } from "./renewal.js";
 import { DEFAULT_TIMEOUT_MILLIS, Submission } from "./submission.js";
 import { Updater, fetchUpdates } from "./updates.js";
 import { formatAuthorizedVoid } from "./void.js";
 import { SaleWait } from "./wait.js";
 import { Collector } from "./wait_collector.js";
-import { ClaimVerifier, SaleReader } from "./wait_request.js";
+import { ClaimVerifier, SLICE_MILLIS, SaleReader } from "./wait_request.js";
 export class Client {
     #context;
     #waitHistory = { collector: new Collector(), proofQueues: new Map() };
@@ -45,6 +46,17 @@ export class Client {
         const paymentId = await computePaymentId(this.#context.network.id, signed);
         const voidBody = await formatAuthorizedVoid(signed, paymentId, authority);
         return new Submission(this.#context, signed, paymentId, options.sale ?? signed, options, voidBody).awaitResult();
+    }
+    async requestRefund(service, refund, { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal } = {}) {
+        const [expected, endMillis] = [await describeRefund(this.#context.network.id, refund), performance.now() + timeoutMillis];
+        const { payment, repeat } = await runWithTimeout(timeoutMillis, signal, (postSignal) => postRefund(service, refund, expected, postSignal));
+        const options = { signal, timeoutMillis: Math.min(endMillis - performance.now(), repeat ? SLICE_MILLIS : Infinity) };
+        const result = await this.submitPayment(payment, expected, options).catch((error) => {
+            if (!repeat || !(error instanceof OutcomeUnknownError))
+                throw error;
+            return { paymentId: error.paymentId, status: "final", epoch: repeat.epoch, gateway: service.url, isVerified: false };
+        });
+        return { ...result, payment, isRepeat: repeat !== undefined, isRepeatVerified: false, paidAtMillis: repeat?.paidAtMillis };
     }
     async computeLastEpoch(lifetimeSeconds, options = {}) {
         if (typeof lifetimeSeconds !== "number" || !(lifetimeSeconds >= 0))

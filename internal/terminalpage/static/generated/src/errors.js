@@ -25,7 +25,7 @@ export class OutcomeUnknownError extends Error {
     code;
     name = "OutcomeUnknownError";
     constructor(paymentId, detail, code = "") {
-        super(`outcome of payment ${paymentId} is unknown: ${detail}`);
+        super(`outcome${paymentId && ` of payment ${paymentId}`} is unknown: ${detail}`);
         this.paymentId = paymentId;
         this.code = code;
     }

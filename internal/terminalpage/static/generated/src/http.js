@@ -48,8 +48,8 @@ function parseBody(text, status) {
         throw error;
     }
 }
-export async function fetchJson(url, signal, body, onHeaders) {
-    const post = body === undefined ? {} : { method: "POST", body, headers: { "content-type": "application/json" } };
+export async function fetchJson(url, signal, body, onHeaders, postHeaders = {}) {
+    const post = body === undefined ? {} : { method: "POST", body, headers: { "content-type": "application/json", ...postHeaders } };
     const response = await fetch(url, { ...post, signal, redirect: "manual" });
     onHeaders?.(response.status);
     const text = response.body ? await readText(url, response.body, signal) : "";

@@ -5,6 +5,7 @@ export { Network } from "./network.js";
 export { Key, computePaymentId, createReference, encodePayment, formatPayment, parsePayment, } from "./payment.js";
 export { ReadAccess, createReadGrant } from "./read_access.js";
 export { verifyReceipt } from "./receipt.js";
+export { RefundDeclinedError, describeRefund } from "./refund.js";
 export { RequestPaidError } from "./renewal.js";
 export { formatRequest, parseRequest } from "./request.js";
 export { formatAmount, parseAmount } from "./values.js";

@@ -87,16 +87,25 @@ export function createReference() {
 }
 export class Key {
     address;
-    #privateKey;
-    constructor(privateKey, address) {
+    #signMessage;
+    constructor(signMessage, address) {
         this.address = address;
-        this.#privateKey = privateKey;
+        this.#signMessage = signMessage;
+    }
+    static wrapSigner(signer) {
+        const publicKey = decodeAddress(signer.address);
+        return new Key(async (message) => {
+            const signature = new Uint8Array(await signer.signMessage(message));
+            if (signature.length !== 64 || !(await verifyByZip215(publicKey, message, signature)))
+                throw new Error(`the signer has returned an invalid signature for key ${signer.address}`);
+            return signature;
+        }, encodeAddress(publicKey));
     }
     static async importSeed(seed) {
         checkBytes(seed, 32, "seed");
         const privateKey = await crypto.subtle.importKey("pkcs8", concatenateBytes(PKCS8_PREFIX, seed), "Ed25519", true, ["sign"]);
         const { x } = await crypto.subtle.exportKey("jwk", privateKey);
-        return new Key(privateKey, encodeAddress(decodeBase64(x.replaceAll("-", "+").replaceAll("_", "/"))));
+        return new Key(async (message) => new Uint8Array(await crypto.subtle.sign("Ed25519", privateKey, message)), encodeAddress(decodeBase64(x.replaceAll("-", "+").replaceAll("_", "/"))));
     }
     static async deriveTestWallet(index) {
         if (!Number.isSafeInteger(index) || index < 0)
@@ -124,9 +133,9 @@ export class Key {
         const message = encodeText(`voltra/${domain} ${text}`);
         if (message.length <= 32)
             throw new RangeError("text must start with a network ID");
-        return encodeHex(new Uint8Array(await crypto.subtle.sign("Ed25519", this.#privateKey, message)));
+        return encodeHex(await this.#signMessage(message));
     }
     async #signHash(...parts) {
-        return encodeHex(new Uint8Array(await crypto.subtle.sign("Ed25519", this.#privateKey, await computeHash(...parts))));
+        return encodeHex(await this.#signMessage(await computeHash(...parts)));
     }
 }
