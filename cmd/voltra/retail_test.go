@@ -2,8 +2,10 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,6 +27,7 @@ func TestRetailCommands(t *testing.T) {
 		{"offline purchases", checkOfflinePurchases},
 		{"refund with the key", checkRefundWithKey},
 		{"refund service", checkRefundService},
+		{"list of payments", checkPaymentList},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(newPayerFixture(t, network, walletIndex)) })
 	}
@@ -66,4 +69,20 @@ func checkOfflinePurchases(f *payerFixture) {
 	f.requireOutput(cli.ExitSuccess, "", "payment", "submit", first)
 	f.requireOutput(cli.ExitSuccess, "", append(offline, "--confirm-submitted")...)
 	f.requireOutput(cli.ExitSuccess, "", "payment", "submit", f.getPath("second.json"))
+}
+
+// The last row is unfunded.
+func checkPaymentList(f *payerFixture) {
+	content := "payee;amount;reference;name\n"
+	for index := range 50 {
+		content += fmt.Sprintf("%s;2,00;%d;A\n", f.shop, index)
+	}
+	path := f.getPath("list.csv")
+	require.NoError(f, os.WriteFile(path, []byte(content+f.shop+";5000;last;B\n"), 0o600))
+	send := []string{"payment", "send", "--csv", path, "--key", f.key}
+	f.requireFailure(cli.ExitFailure, "--expected-total", send...)
+	f.requireFailure(cli.ExitFailure, "the total is 5100.00", append(send, "--expected-total", "51")...)
+	f.requireOutput(cli.ExitRefused, `"paid_count": 50`, append(send, "--expected-total", "5100")...)
+	f.requireOutput(cli.ExitRefused, `"repeat_count": 50`, append(send, "--expected-total", "5100")...)
+	f.requireShopBalance(10000)
 }

@@ -150,6 +150,7 @@ func (f *payerFlags) loadPreviousOutput(request payment.Request) bool {
 
 func newPaymentSendCommand() *cobra.Command {
 	var flags payerFlags
+	var list paymentListFlags
 	command := &cobra.Command{
 		Use:   "send [REQUEST_URI] --key FILE",
 		Short: "Sign, record and submit a payment, and verify its outcome",
@@ -157,13 +158,16 @@ func newPaymentSendCommand() *cobra.Command {
 			"--reference, is paid once by this wallet file, which remembers it for 31 days after its expiry.\n" +
 			"A request with last_epoch is also paid once by all devices with the same key. Without last_epoch,\n" +
 			"a file that lacks payments of its account signs only with --confirm-unpaid.\n" +
-			"A request that is paid already is printed as a repeat, with the time of its payment.\n\n" +
+			"A request that is paid already is printed as a repeat, with the time of its payment.\n\n" + paymentListHelp +
 			"Earlier payments from 'payment sign' that no shop has submitted are cancelled first." + exitCodeHelp +
 			"\nExit code 3 with the status declined means that nothing was signed: fix the named cause and repeat.",
 		Example: "  voltra payment send --devnet DIR --key customer.key --payee ADDRESS --amount 3.50\n" +
 			"  voltra payment send --devnet DIR --key customer.key 'voltra:vlt1...?amount=3.50&...'",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if list != (paymentListFlags{}) {
+				return list.sendPayments(command, arguments, &flags)
+			}
 			return flags.runPayer(command, arguments, func(session clientSession, wallet *client.Wallet, request payment.Request) error {
 				if err := checkRepeatedPayment(session.network, wallet, request); err != nil {
 					return err
@@ -186,6 +190,7 @@ func newPaymentSendCommand() *cobra.Command {
 		},
 	}
 	flags.addFlags(command)
+	list.addFlags(command)
 	return command
 }
 

@@ -5,18 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 
+	"voltra.dev/voltra/internal/amountcsv"
 	"voltra.dev/voltra/internal/csvfile"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/parallel"
 	"voltra.dev/voltra/payment"
-)
-
-const (
-	addressColumn = iota
-	balanceColumn
 )
 
 // BalancesFile is the content of a CSV file of opening balances.
@@ -35,37 +30,27 @@ func ReadBalances(input io.ReadSeeker) (*BalancesFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := &BalancesFile{Ambiguity: findHeaderAmbiguity(reader)}
+	file, table := &BalancesFile{}, amountcsv.NewTable(reader, "balance")
 	var lines []int
 	var totalSupply uint64
-	var marks decimalMarks
-	for err = reader.ReadRow(); err == nil; err = reader.ReadRow() {
-		key, err := payment.ParseAddress(reader.GetText(addressColumn))
-		if err != nil {
-			return nil, reader.WrapError(addressColumn, err)
-		}
-		balance, err := parseBalance(reader)
-		if err != nil {
+	for {
+		key, balance, err := table.ReadEntry()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
 			return nil, err
 		}
 		if balance > genesis.MaxTotalSupply-totalSupply {
-			return nil, reader.WrapError(balanceColumn, fmt.Errorf("the total supply exceeds %s", payment.FormatAmount(genesis.MaxTotalSupply)))
+			return nil, reader.WrapError(amountcsv.AmountColumn, fmt.Errorf("the total supply exceeds %s", payment.FormatAmount(genesis.MaxTotalSupply)))
 		}
 		if len(file.Keys) == genesis.MaxAccountCount {
 			return nil, fmt.Errorf("line %d: the file has more than %d accounts", reader.GetLine(), genesis.MaxAccountCount)
 		}
-		marks.recordRow(reader)
-		if file.Ambiguity == "" {
-			file.Ambiguity = findRowAmbiguity(reader)
-		}
 		file.Keys, file.Balances = append(file.Keys, key), append(file.Balances, balance)
 		lines, totalSupply = append(lines, reader.GetLine()), totalSupply+balance
 	}
-	if errors.Is(err, io.EOF) {
-		err = marks.checkFile()
-	}
-	if err != nil || totalSupply == 0 {
-		return nil, cmp.Or(err, errors.New("no account has a positive balance, and the total supply can never grow"))
+	if file.Ambiguity = table.Ambiguity; totalSupply == 0 {
+		return nil, errors.New("no account has a positive balance, and the total supply can never grow")
 	}
 	_, err = ledger.BuildGenesisTables(file.Keys, file.Balances, parallel.RunTasks)
 	if duplicate, isDuplicate := errors.AsType[*ledger.DuplicateKeyError](err); isDuplicate {
@@ -91,23 +76,4 @@ func openBalances(input io.ReadSeeker) (*csvfile.Reader, error) {
 		}
 	}
 	return nil, firstErr
-}
-
-// parseBalance accepts zero, unlike payment.ParseAmount, because a shop can open with an empty account.
-func parseBalance(reader *csvfile.Reader) (uint64, error) {
-	text, fraction, err := reader.SplitDecimal(balanceColumn)
-	if err != nil || strings.Trim(text+fraction, "0") == "" {
-		return 0, err
-	}
-	if strings.ContainsAny(reader.GetText(balanceColumn), "eE") {
-		return 0, reader.WrapError(balanceColumn, errors.New("scientific notation can drop digits; format the column as a number with two decimal places"))
-	}
-	if fraction != "" {
-		text += "." + fraction
-	}
-	balance, err := payment.ParseAmount(text)
-	if err != nil {
-		return 0, reader.WrapError(balanceColumn, err)
-	}
-	return balance, nil
 }

@@ -160,8 +160,8 @@ func (r *Reader) GetHeaderLine() int { return r.headerLine }
 // GetTitleRows returns the lines above the header. The result is read-only.
 func (r *Reader) GetTitleRows() []string { return r.titleRows }
 
-// GetFieldIndex returns the index in the file of a required column.
-func (r *Reader) GetFieldIndex(column int) int { return r.fieldIndex[column] }
+// IsNamedField reports whether the field at index in the file is one of the columns of NewReader.
+func (r *Reader) IsNamedField(index int) bool { return slices.Contains(r.fieldIndex, index) }
 
 // newFieldCountError reports that the current row has more fields than the header.
 func (r *Reader) newFieldCountError() error {

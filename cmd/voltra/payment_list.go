@@ -1,0 +1,155 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"voltra.dev/voltra/client"
+	"voltra.dev/voltra/internal/amountcsv"
+	"voltra.dev/voltra/internal/cli"
+	"voltra.dev/voltra/internal/inputfile"
+	"voltra.dev/voltra/payment"
+)
+
+const (
+	maxPaymentListBytes = 256 << 20
+	// listConcurrency payments in flight take about a second at the rate of one wallet.
+	listConcurrency = 2048
+	// maxPrintedFailureCount limits the text, and not the JSON.
+	maxPrintedFailureCount = 20
+)
+
+const paymentListHelp = "With --csv, it checks a file with the columns payee, amount and reference, and then pays its rows concurrently.\n" +
+	"A reference is 32 hex digits, a UUID, an integer or ASCII text. Repeating the command pays only the unpaid rows,\n" +
+	"so a later list needs new references. --timeout applies to each row, and the exit code is the highest of the rows.\n\n"
+
+// paymentListFlags are the flags of 'payment send --csv'.
+type paymentListFlags struct{ path, expectedTotal string }
+
+func (f *paymentListFlags) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&f.path, "csv", "", "file of payments (- for stdin), instead of a request")
+	command.Flags().StringVar(&f.expectedTotal, "expected-total", "", "sum of the amounts in --csv; needed if the file has other columns or title rows")
+	for _, name := range []string{"request", "payee", "amount", "reference", "output"} {
+		command.MarkFlagsMutuallyExclusive("csv", name)
+	}
+}
+
+func (f *paymentListFlags) readList(command *cobra.Command) (*amountcsv.PaymentList, error) {
+	content, err := inputfile.ReadFileOrStdin(command.InOrStdin(), f.path, maxPaymentListBytes)
+	if err != nil {
+		return nil, err
+	}
+	list, err := amountcsv.ReadPayments(bytes.NewReader(content))
+	switch {
+	case err != nil:
+	case f.expectedTotal != "":
+		if total, parseError := payment.ParseAmount(f.expectedTotal); parseError != nil {
+			return nil, cli.NewUsageError("--expected-total: %w", parseError)
+		} else if total != list.Total {
+			err = fmt.Errorf("the total is %s, expected %s", payment.FormatAmount(list.Total), payment.FormatAmount(total))
+		}
+	case list.Ambiguity != "":
+		err = fmt.Errorf("%s; pass the sum of the amounts from your records as --expected-total", list.Ambiguity)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("no payment was signed: %s: %w", f.path, err)
+	}
+	return list, nil
+}
+
+// rowReport is the outcome of one row. Its status is not_sent if this command has not tried the row.
+type rowReport struct {
+	Line      int               `json:"line"`
+	Reference payment.Reference `json:"reference"`
+	outcomeReport
+	Error string `json:"error,omitempty"`
+	err   error
+}
+
+func (f *paymentListFlags) sendPayments(command *cobra.Command, arguments []string, payer *payerFlags) error {
+	if f.path == "" || len(arguments) > 0 {
+		return cli.NewUsageError("--expected-total needs --csv, which excludes a request URI")
+	} else if _, err := computeExpiry(payer.lifetime); err != nil {
+		return err
+	}
+	list, err := f.readList(command)
+	if err != nil {
+		return err
+	}
+	return payer.runWallet(command, func(_ clientSession, wallet *client.Wallet) error {
+		start, reports := time.Now(), make([]rowReport, len(list.Payments))
+		var nextIndex atomic.Int64
+		var hasFailed atomic.Bool // Further rows would only wait for the same timeout, or fail in the same way.
+		var group sync.WaitGroup
+		for range min(listConcurrency, len(reports)) {
+			group.Go(func() {
+				for index := nextIndex.Add(1) - 1; index < int64(len(reports)); index = nextIndex.Add(1) - 1 {
+					row, report := list.Payments[index], &reports[index]
+					if report.Line, report.Reference, report.Status = row.Line, row.Request.Reference, "not_sent"; hasFailed.Load() {
+						continue
+					}
+					report.sendRow(command.Context(), wallet, row.Request, payer.lifetime)
+					if _, isRefused := errors.AsType[*client.RefusedError](report.err); report.err != nil && !isRefused {
+						hasFailed.Store(true)
+					}
+				}
+			})
+		}
+		group.Wait()
+		return printRows(command, list, reports, start)
+	})
+}
+
+func (r *rowReport) sendRow(ctx context.Context, wallet *client.Wallet, request payment.Request, lifetime time.Duration) {
+	start := time.Now()
+	request.ExpiresAt, _ = computeExpiry(lifetime) // The caller has checked lifetime.
+	_, result, err := wallet.Send(ctx, request)
+	if report, hasOutcome := newOutcomeReport(nil, result, err, start); hasOutcome {
+		r.outcomeReport = report
+	}
+	if r.err = addExitCode(adviseConfirmation(err)); err != nil {
+		r.Error = r.err.Error()
+	}
+}
+
+// printRows returns the error with the highest exit code.
+func printRows(command *cobra.Command, list *amountcsv.PaymentList, reports []rowReport, start time.Time) error {
+	summary := struct {
+		PaidCount   int         `json:"paid_count"`
+		PaidAmount  uint64      `json:"paid_amount,string"`
+		RepeatCount int         `json:"repeat_count"`
+		FailedCount int         `json:"failed_count"`
+		Rows        []rowReport `json:"rows"`
+	}{Rows: reports}
+	var text string
+	var worst cli.ExitError
+	for index := range reports {
+		switch report := &reports[index]; {
+		case report.Result.Status.IsPaid() && report.IsRepeat:
+			summary.RepeatCount++
+		case report.Result.Status.IsPaid():
+			summary.PaidCount, summary.PaidAmount = summary.PaidCount+1, summary.PaidAmount+list.Payments[index].Request.Amount
+		default:
+			if summary.FailedCount++; summary.FailedCount <= maxPrintedFailureCount {
+				text += fmt.Sprintf("line %d: %s\n", report.Line, cmp.Or(report.Error, report.Status))
+			}
+			coded, _ := errors.AsType[cli.ExitError](report.err)
+			worst.Code = max(worst.Code, coded.Code, cli.ExitFailure)
+		}
+	}
+	printResult(command, summary, text+fmt.Sprintf("%d rows paid with %s in %d ms, %d paid earlier, %d not paid or unknown",
+		summary.PaidCount, payment.FormatAmount(summary.PaidAmount), time.Since(start).Milliseconds(), summary.RepeatCount, summary.FailedCount))
+	if summary.FailedCount == 0 {
+		return nil
+	}
+	worst.Err = fmt.Errorf("%d of %d rows are not verified as paid; --json lists them all, and repeating the command pays only those", summary.FailedCount, len(reports))
+	return worst
+}

@@ -1,0 +1,102 @@
+package amountcsv
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"voltra.dev/voltra/internal/csvfile"
+	"voltra.dev/voltra/payment"
+)
+
+const (
+	referenceColumn = AmountColumn + 1
+	// MaxPaymentCount bounds the memory of a list.
+	MaxPaymentCount = 1_000_000
+	// referenceDomain is the prefix of the bytes from which a reference is computed for a row that has none in hex.
+	referenceDomain = "voltra/row/1"
+	// maxExactInteger is the highest number of which a spreadsheet keeps every digit.
+	maxExactInteger = 999_999_999_999_999
+)
+
+var (
+	// numberPattern matches what a spreadsheet can make of a number or a date.
+	numberPattern = regexp.MustCompile(`^\+?\d[\d.,/:'\x{a0}\x{202f}\x{2019} -]*([eE][+-]?\d{1,3})?$`)
+	// textPattern admits only text that every encoding keeps.
+	textPattern = regexp.MustCompile(`^[ -~]{1,200}$`)
+)
+
+// ListedPayment is one row of a PaymentList. Its request has no expiry.
+type ListedPayment struct {
+	Line    int
+	Request payment.Request
+}
+
+// PaymentList is the content of a CSV file of payments.
+type PaymentList struct {
+	Payments []ListedPayment
+	Total    uint64
+	// Ambiguity is that of Table.
+	Ambiguity string
+}
+
+// ReadPayments reads a CSV file with the columns "payee", "amount" and "reference".
+func ReadPayments(input io.Reader) (*PaymentList, error) {
+	reader, err := csvfile.NewReader(input, []string{"payee", "amount", "reference"})
+	if err != nil {
+		return nil, err
+	}
+	list, table, lines := &PaymentList{}, NewTable(reader, "payment"), map[payment.Request]int{}
+	for {
+		var request payment.Request
+		if request.Payee, request.Amount, err = table.ReadEntry(); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		request.Reference, err = parseReference(reader)
+		switch {
+		case err != nil:
+			return nil, err
+		case request.Amount == 0 || request.Amount > math.MaxUint64-list.Total:
+			return nil, reader.WrapError(AmountColumn, errors.New("expected at least 0.01, and a total below 2^64 minor units"))
+		case lines[request] != 0:
+			return nil, fmt.Errorf("line %d has the payee, the amount and the reference of line %d, so it would not be paid; remove it, or give it its own reference", reader.GetLine(), lines[request])
+		case len(list.Payments) == MaxPaymentCount:
+			return nil, fmt.Errorf("line %d: the file has more than %d payments", reader.GetLine(), MaxPaymentCount)
+		}
+		lines[request], list.Total = reader.GetLine(), list.Total+request.Amount
+		list.Payments = append(list.Payments, ListedPayment{reader.GetLine(), request})
+	}
+	if list.Ambiguity = table.Ambiguity; len(list.Payments) == 0 {
+		return nil, errors.New("the file has no payment")
+	}
+	return list, nil
+}
+
+// parseReference returns the same value after a spreadsheet has saved the file, or an error. Another value would pay the row again.
+func parseReference(reader *csvfile.Reader) (reference payment.Reference, err error) {
+	text := reader.GetText(referenceColumn)
+	switch {
+	case reference.UnmarshalText([]byte(strings.ReplaceAll(text, "-", ""))) == nil:
+		if reference == (payment.Reference{}) {
+			return reference, reader.WrapError(referenceColumn, errors.New("is all zeros, which identifies no payment"))
+		}
+		return reference, nil
+	case numberPattern.MatchString(text):
+		number, err := reader.ParseInteger(referenceColumn)
+		if err != nil || number > maxExactInteger {
+			return reference, reader.WrapError(referenceColumn, errors.New("a spreadsheet can change this value; use an integer of up to 15 digits, or start it with a letter"))
+		}
+		text = strconv.FormatUint(number, 10)
+	case !textPattern.MatchString(text):
+		return reference, reader.WrapError(referenceColumn, errors.New("expected 1 to 200 ASCII characters, with which a repeated command recognizes the row"))
+	}
+	digest := sha256.Sum256([]byte(referenceDomain + strings.ToLower(strings.Join(strings.Fields(text), " "))))
+	return payment.Reference(digest[:]), nil
+}

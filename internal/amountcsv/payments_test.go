@@ -1,0 +1,53 @@
+package amountcsv
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/payment"
+)
+
+func readPayments(content string) (*PaymentList, error) {
+	return ReadPayments(strings.NewReader(strings.ReplaceAll(content, "@", payment.NewKey([32]byte{1}).GetAddress().String())))
+}
+
+func TestSavedFormsOfAListGiveTheSameRequests(t *testing.T) {
+	expected, err := readPayments("payee,amount,reference\n@,1250.50,1234\n@,3,Top-up 7\n@,3,0123456789abcdef0123456789abcdef\n")
+	require.NoError(t, err)
+	require.Equal(t, []any{uint64(125650), "", "0123456789abcdef0123456789abcdef"}, []any{expected.Total, expected.Ambiguity, expected.Payments[2].Request.Reference.String()})
+	for _, content := range []string{
+		"\ufeffReference;Payee;Amount\r\n001234;@;1.250,50\r\n TOP-UP  7 ;@;3,00\r\n01234567-89AB-CDEF-0123-456789ABCDEF;@;3\r\n;;\r\n",
+		"payee\tamount\treference\n@\t1,250.5\t1234.0\n@\t3.0\t\"top-up 7\"\n@\t3\t0123456789abcdef0123456789abcdef",
+	} {
+		list, err := readPayments(content)
+		require.NoError(t, err)
+		require.Equal(t, expected, list)
+	}
+}
+
+func TestListThatCouldBeMisreadIsRejectedOrMarked(t *testing.T) {
+	for rows, expectedText := range map[string]string{
+		"":                               "no payment",
+		"@,1,a\n@,1.00,A":                "of line 2",
+		"@,1,":                           "line 2: reference",
+		"@,1,1.23457E+11":                "can change this value",
+		"@,1,1234567890123456":           "can change this value",
+		"@,1,2027-01-09":                 "can change this value",
+		"@,1,Müller":                     "ASCII",
+		"@,0,a":                          "at least 0.01",
+		"@,-1,a":                         "non-negative",
+		"@,\"1,250\",a":                  "decimal mark",
+		"@,1,a\nTotal,1,":                "line 3: payee",
+		"@,1," + strings.Repeat("0", 32): "all zeros",
+	} {
+		_, err := readPayments("payee,amount,reference\n" + rows)
+		require.ErrorContains(t, err, expectedText, rows)
+	}
+	for _, content := range []string{"payee,amount,reference,unit\n@,1,a,cents", "In cents\npayee,amount,reference\n@,1,a", "payee,amount,reference\n@,000350,a"} {
+		list, err := readPayments(content)
+		require.NoError(t, err)
+		require.NotEmpty(t, list.Ambiguity, content)
+	}
+}
