@@ -23,7 +23,7 @@ func (c *Client) RenewRequest(ctx context.Context, previous payment.Request, lif
 	switch {
 	case !ExpectRequest(previous).isIndexed():
 		return payment.Request{}, errUnindexedSale
-	case previous.ExpiresAt == 0:
+	case previous.ExpiresAt == 0 || previous.IsReusable:
 		return payment.Request{}, errors.New("client: the request has no ExpiresAt, so it stays payable and needs no renewal")
 	case previous.LastEpoch != 0 && lifetime > payment.MaxRangedLifetime:
 		return payment.Request{}, fmt.Errorf("the lifetime is %v, expected at most %v for a request with last_epoch", lifetime, payment.MaxRangedLifetime)
@@ -74,7 +74,7 @@ func (c *Client) checkUnpaid(ctx context.Context, sale Sale, payable payment.Epo
 	defer cancel()
 	r := saleReader{client: c, sale: sale}
 	for answer := range queryWithFanout(ctx, c, len(c.config.Gateways), func(gateway string) (*reportedPayment, error) {
-		reported, err := r.fetchPayments(ctx, gateway, saleQuery{asksForProof: true, limit: 1, requiredEpochs: payable})
+		reported, err := r.fetchPayments(ctx, gateway, saleQuery{asksForProof: true, limit: 1, hasOtherAmounts: sale.minAmount != 0, requiredEpochs: payable})
 		if len(reported) == 0 {
 			return nil, err
 		}

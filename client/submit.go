@@ -125,6 +125,8 @@ func (s *submission) awaitOutcome(ctx context.Context) (Result, error) {
 	defer close(s.returned)
 	if err := s.sale.checkPayment(&s.signed.Payment); err != nil {
 		return s.result, err
+	} else if s.sale.needsStart && s.void == nil {
+		return s.result, ErrSaleNotBegun
 	}
 	if ctx.Err() != nil {
 		return s.result, s.newUnknownError(context.Cause(ctx))

@@ -46,7 +46,7 @@ func TestVectors(t *testing.T) {
 	encoded := append(requireValue(json.MarshalIndent(object{
 		"version": 1, "genesis": f.genesis, "payments": buildPaymentVectors(t, f), "invalid_payments": buildInvalidPaymentVectors(t, signed),
 		"amounts": buildAmountVectors(t), "invalid_requests": buildInvalidRequestVectors(t), "attestations": buildAttestationVectors(t, f, signed),
-		"accounts":        buildAccountVectors(f),
+		"accounts": buildAccountVectors(f), "requests": buildRequestVectors(t), "refunds": buildRefundVectors(f),
 		"attestor_counts": attestorCounts, "attestors": object{"validators": attestors, "parameter": payment.EncodeAttestors(attestors)},
 		"receipt": object{"payment": signed, "receipt": f.buildReceipt(signed.ComputeID(f.GetID()), f.quorum), "rivals": buildRivalVectors(f, signed)}, "voids": buildVoidVectors(t, f.GetID()),
 		"configurations": buildUpdateVectors(t, f, signed),
@@ -117,9 +117,36 @@ func buildAmountVectors(t *testing.T) object {
 	return vectors
 }
 
+func buildRequestVectors(t *testing.T) (vectors []object) {
+	fields := map[string]string{"label": "Café & bar+1"}
+	for _, request := range []payment.Request{{Amount: 350, MinAmount: 350, ExpiresAt: 1893456000, LastEpoch: 9}, {MinAmount: 1, IsReusable: true}, {Amount: 350, IsReusable: true}} {
+		request.Payee, request.Reference = shop, payment.Reference{1}
+		uri := requireValue(request.FormatURIWith(fields))
+		if parsed, err := payment.ParseRequest(uri); parsed != request {
+			t.Errorf("URI %q gives %+v: %v", uri, parsed, err)
+		}
+		vectors = append(vectors, object{"uri": uri, "optional_fields": fields, "amount": request.Amount, "min_amount": request.MinAmount, "reusable": request.IsReusable})
+	}
+	return vectors
+}
+
+func buildRefundVectors(f *fakeNetwork) (vectors []object) {
+	exact := *f.signPayment(3, 350)
+	ranged := exact
+	ranged.Kind, ranged.MinSequence, ranged.LastEpoch, ranged.Nonce = payment.KindTransfer, 3, 9, 7
+	for _, sale := range []payment.Signed{exact, ranged} {
+		sale.Signature = payment.Signature{}
+		refund := payment.Refund{Sale: sale, ID: "return-1", Amount: 100}
+		vectors = append(vectors, object{"body": refund, "reference": refund.GetRequest(f.GetID()).Reference})
+	}
+	return vectors
+}
+
 func buildInvalidRequestVectors(t *testing.T) []string {
 	valid := payment.Request{Payee: shop, Amount: 350, ExpiresAt: 1893456000}.FormatURI()
 	uris := []string{"", "http" + valid[6:], valid + "&amount=1", valid + "&req-memo=x", strings.Replace(valid, "amount=3.50&", "", 1), strings.Replace(valid, "3.50", "0", 1)}
+	withoutExpiry, _, _ := strings.Cut(valid, "&expires_at")
+	uris = append(uris, withoutExpiry, valid+"&min_amount=3.51", valid+"&min_amount=0", valid+"&reusable=true", valid+"&reusable=false", withoutExpiry+"&reusable=true&last_epoch=9")
 	for _, uri := range uris {
 		if _, err := payment.ParseRequest(uri); err == nil {
 			t.Errorf("URI %q is accepted", uri)

@@ -72,6 +72,8 @@ func (c *Client) WatchPayments(ctx context.Context, sale Sale, onPayment func(Re
 func (c *Client) runWait(ctx context.Context, sale Sale, awaitedCount int, onPayment func(ReceivedPayment)) ([]ReceivedPayment, error) {
 	if !sale.isIndexed() {
 		return nil, errUnindexedSale
+	} else if sale.needsStart {
+		return nil, ErrSaleNotBegun
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -232,7 +234,7 @@ func (w *saleWait) askGateway(ctx context.Context, gateway int, delay time.Durat
 		if err := w.verifyPacedClaim(requestContext, &claim); err != nil {
 			return false, err
 		}
-		paysSale := w.client.checkRepeat(requestContext, w.sale, &claim.Result) == nil && claim.Payment.Amount == w.sale.amount
+		paysSale := w.client.checkRepeat(requestContext, w.sale, &claim.Result) == nil && w.sale.acceptsAmount(claim.Payment.Amount)
 		if err := w.addPayment(gateway, &claim.ReceivedPayment, paysSale); err != nil {
 			return false, err
 		} else if paysSale {
@@ -260,7 +262,7 @@ func (w *saleWait) recordFirstProof(gateway int) {
 func (w *saleWait) buildQuery(asksForProof bool) saleQuery {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	query := saleQuery{asksForProof: asksForProof, hasOtherAmounts: len(w.unmatched) < payment.MaxSalePayments, wait: failover.WaitSlice, limit: payment.MaxSalePayments}
+	query := saleQuery{asksForProof: asksForProof, hasOtherAmounts: w.sale.minAmount != 0 || len(w.unmatched) < payment.MaxSalePayments, wait: failover.WaitSlice, limit: payment.MaxSalePayments}
 	for _, known := range slices.Concat(w.received, w.unmatched) {
 		query.knownIDs = append(query.knownIDs, known.PaymentID.String())
 	}

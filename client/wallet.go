@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -122,6 +123,7 @@ func (w *Wallet) Close() error {
 // reference is also paid at most once by this wallet file: for Retention after the expiry of a payment with the same payee,
 // amount and reference that is not refused, Send returns the outcome of that payment, with Result.IsRepeat. So after
 // an *OutcomeUnknownError or a crash, repeat the call. Without a reference, call Resume instead.
+// With a MinAmount, another amount is the same request. A reusable request counts as one without a reference.
 //
 // Send replaces a cancelled payment only if the refusal was recorded, or the payment had expired, before
 // the call. It never replaces one that Cancel has named. The refusal of a request with a LastEpoch is permanent.
@@ -199,7 +201,7 @@ func validateRequest(request payment.Request) error {
 			return &payment.FieldError{Field: "expires_at", Err: fmt.Errorf("is over %v ahead of this device's clock, which is too far for a request with last_epoch", maxRangedExpiryDistance)}
 		}
 	}
-	return fields.Validate()
+	return cmp.Or(request.CheckAmount(), fields.Validate())
 }
 
 // findSale returns the latest payment of a request. The caller holds the mutex.

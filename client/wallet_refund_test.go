@@ -167,7 +167,6 @@ func TestTillVerifiesTheAnswerOfTheRefundService(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		refund := f.newRefund(350, "a", 100)
 		request := refund.GetRequest(f.GetID())
-		require.Equal(t, "2df663c7bb39b89f94da123f810adb72", request.Reference.String())
 		requestRefund := func(amount uint64, isRepeat bool, gateway http.HandlerFunc) (Result, error) {
 			signed, id := payerKey.Sign(f.GetID(), payment.Payment{Payee: request.Payee, Amount: amount, Reference: request.Reference, ExpiresAt: 4e9})
 			c := f.newClient(t, routeRequests("/v1/refunds", func(writer http.ResponseWriter, _ *http.Request) {

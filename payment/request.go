@@ -35,21 +35,70 @@ func ComputeLastEpoch(checkpoint uint64, lifetime time.Duration) uint64 {
 // Request is what a shop asks a customer to pay.
 type Request struct {
 	Payee     Address
-	Amount    uint64 // minor units
+	Amount    uint64 // minor units; 0 if the payer must choose it
 	Reference Reference
 	ExpiresAt uint64 // Unix seconds
 	// LastEpoch is 0, or the last epoch in which the request can be paid. The ledger then settles it once for each payer.
 	LastEpoch uint64
+	// MinAmount, unless it is 0, lets the payer set Amount to any value from it on, as for a tip.
+	MinAmount uint64
+	// IsReusable makes each payment a further purchase, as with a printed code. The URI then has no ExpiresAt and no LastEpoch.
+	IsReusable bool
 }
 
-// FormatURI returns voltra:ADDRESS?amount=3.50&reference=HEX&expires_at=TIME, followed by &last_epoch=NUMBER if there is one.
-func (r Request) FormatURI() string {
-	uri := fmt.Sprintf("%s:%s?amount=%s&reference=%s&expires_at=%s",
-		RequestScheme, r.Payee, FormatAmount(r.Amount), r.Reference, FormatTime(r.ExpiresAt))
-	if r.LastEpoch != 0 {
-		uri += "&last_epoch=" + strconv.FormatUint(r.LastEpoch, 10)
+// requestParameters are the known parameters of a URI, in their order.
+var requestParameters = []string{"amount", "min_amount", "reference", "expires_at", "last_epoch", "reusable"}
+
+// listParameters returns the values that FormatURI writes.
+func (r Request) listParameters() map[string]string {
+	values := map[string]string{"reference": r.Reference.String()}
+	if r.Amount != 0 || r.MinAmount == 0 {
+		values["amount"] = FormatAmount(r.Amount)
 	}
-	return uri
+	if r.MinAmount != 0 {
+		values["min_amount"] = FormatAmount(r.MinAmount)
+	}
+	if r.IsReusable {
+		values["reusable"] = "true"
+	} else if values["expires_at"] = FormatTime(r.ExpiresAt); r.LastEpoch != 0 {
+		values["last_epoch"] = strconv.FormatUint(r.LastEpoch, 10)
+	}
+	return values
+}
+
+// FormatURI returns voltra:ADDRESS?amount=3.50&reference=HEX&expires_at=TIME, with the further parameters that r needs.
+func (r Request) FormatURI() string {
+	values, pairs := r.listParameters(), []string{}
+	for _, name := range requestParameters {
+		if value, isSet := values[name]; isSet {
+			pairs = append(pairs, name+"="+value)
+		}
+	}
+	return fmt.Sprintf("%s:%s?%s", RequestScheme, r.Payee, strings.Join(pairs, "&"))
+}
+
+// FormatURIWith is FormatURI with optional fields, such as a label, which wallets ignore unless they know them. No payment holds them.
+func (r Request) FormatURIWith(fields map[string]string) (string, error) {
+	uri := r.FormatURI()
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		if name == "" || slices.Contains(requestParameters, name) || strings.HasPrefix(name, requiredPrefix) {
+			return "", fmt.Errorf("%q is not the name of an optional field", name)
+		}
+		uri += "&" + escapeParameter(name) + "=" + escapeParameter(fields[name])
+	}
+	return uri, nil
+}
+
+func escapeParameter(text string) string {
+	return strings.ReplaceAll(url.QueryEscape(text), "+", "%20")
+}
+
+// CheckAmount returns an error if the payer has yet to choose Amount, or has chosen less than MinAmount.
+func (r Request) CheckAmount() error {
+	if r.Amount < r.MinAmount {
+		return &FieldError{"amount", fmt.Errorf("is %s, expected the payer's choice of at least %s", FormatAmount(r.Amount), FormatAmount(r.MinAmount))}
+	}
+	return nil
 }
 
 // ParseRequest is the inverse of Request.FormatURI. Each known parameter must occur once. It ignores an unknown
@@ -76,36 +125,54 @@ func parseRequest(uri string) (request Request, err error) {
 	if err != nil {
 		return request, err
 	}
-	names := []string{"amount", "reference", "expires_at"}
-	if values.Has("last_epoch") {
-		names = append(names, "last_epoch")
-	}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		if strings.HasPrefix(name, requiredPrefix) {
 			return request, &FieldError{name, errors.New("is an unknown field that a wallet must not ignore")}
 		}
 	}
-	for _, name := range names {
-		if count := len(values[name]); count != 1 {
-			return request, &FieldError{name, fmt.Errorf("occurs %d times, expected once", count)}
+	for _, name := range requestParameters {
+		if values.Has(name) {
+			if err := request.setParameter(name, values.Get(name)); err != nil {
+				return request, err
+			}
 		}
 	}
-	if request.Amount, err = ParseAmount(values.Get("amount")); err != nil {
-		return request, err
-	}
-	if err = request.Reference.UnmarshalText([]byte(values.Get("reference"))); err != nil {
-		return request, &FieldError{"reference", err}
-	}
-	if request.ExpiresAt, err = ParseTime(values.Get("expires_at")); err != nil {
-		return request, &FieldError{"expires_at", err}
-	}
-	if values.Has("last_epoch") {
-		if request.LastEpoch, err = parseDecimal(values.Get("last_epoch")); err == nil {
-			err = validateLastEpoch(request.LastEpoch)
-		}
-		if err != nil {
-			return request, &FieldError{"last_epoch", err}
+	expected := request.listParameters()
+	for _, name := range requestParameters {
+		if _, isExpected := expected[name]; isExpected && len(values[name]) != 1 {
+			return request, &FieldError{name, fmt.Errorf("occurs %d times, expected once", len(values[name]))}
+		} else if !isExpected && values.Has(name) {
+			return request, &FieldError{name, errors.New("is not allowed in a reusable request")}
 		}
 	}
-	return request, nil
+	if request.Amount != 0 {
+		err = request.CheckAmount()
+	}
+	return request, err
+}
+
+func (r *Request) setParameter(name, value string) (err error) {
+	switch name {
+	case "amount":
+		r.Amount, err = ParseAmount(value)
+		return err
+	case "min_amount":
+		r.MinAmount, err = ParseAmount(value)
+	case "reference":
+		err = r.Reference.UnmarshalText([]byte(value))
+	case "expires_at":
+		r.ExpiresAt, err = ParseTime(value)
+	case "last_epoch":
+		if r.LastEpoch, err = parseDecimal(value); err == nil {
+			err = validateLastEpoch(r.LastEpoch)
+		}
+	case "reusable":
+		if r.IsReusable = value == "true"; !r.IsReusable {
+			err = fmt.Errorf("is %.32q, expected true", value)
+		}
+	}
+	if err != nil {
+		return &FieldError{name, err}
+	}
+	return nil
 }

@@ -142,6 +142,8 @@ func addExitCode(err error) error {
 	switch {
 	case errors.Is(err, client.ErrUnproven), errors.Is(err, client.ErrSaleMismatch), errors.Is(err, client.ErrRepeat), errors.Is(err, payment.ErrInvalidSignature):
 		return cli.ExitError{Code: cli.ExitVerificationFailed, Err: err}
+	case errors.Is(err, client.ErrSaleNotBegun):
+		return cli.NewUsageError("%w; pass --new-sale or --sale-file to 'payment wait' or 'payment submit'", err)
 	case isUnknown:
 		return cli.ExitError{Code: cli.ExitUnknown, Err: err}
 	case isRefused, isDeclined:

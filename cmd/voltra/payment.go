@@ -86,7 +86,10 @@ func newPaymentLookupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if request, err := sale.parseRequest(); err == nil && request.Reference == (payment.Reference{}) {
+			if request, err := sale.parseRequest(); err == nil && request.IsReusable { // The ID names one of its payments.
+				request.IsReusable = false
+				expected = client.ExpectRequest(request)
+			} else if err == nil && request.Reference == (payment.Reference{}) {
 				return cli.NewUsageError("a lookup can check only a sale with a reference; pass --reference, or check the signed payment with 'receipt fetch FILE --payee ADDRESS --amount AMOUNT'")
 			}
 			return flags.runSession(command, func(session clientSession) error {

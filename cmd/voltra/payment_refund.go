@@ -126,6 +126,10 @@ func readSaleFile(command *cobra.Command, path string) (sale payment.Signed, pro
 
 // findSalePayment returns the verified payment of request that --payment selects, or else its only one.
 func (f *refundFlags) findSalePayment(session clientSession, request payment.Request) (payment.Payment, error) {
+	if request.IsReusable && f.paymentID == "" {
+		return payment.Payment{}, cli.NewUsageError("the request is reusable, so --payment must name one of its payments")
+	}
+	request.IsReusable = false
 	sale := client.ExpectRequest(request)
 	if f.paymentID != "" {
 		id, err := payment.ParseID(f.paymentID)

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,15 +17,23 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// lastEpochTimeout is the default of --timeout without --renew.
-const lastEpochTimeout = 2 * time.Second
+const (
+	// lastEpochTimeout is the default of --timeout without --renew.
+	lastEpochTimeout       = 2 * time.Second
+	defaultRequestLifetime = 5 * time.Minute
+)
+
+type requestFlags struct {
+	clientFlags
+	sale                             saleFlags
+	isOffline, isReusable            bool
+	lifetime                         time.Duration
+	minAmount, imagePath, secretPath string
+	fields                           []string
+}
 
 func newPaymentRequestCommand() *cobra.Command {
-	var sale saleFlags
-	var flags clientFlags
-	var isOffline bool
-	var lifetime time.Duration
-	var imagePath, secretPath string
+	var flags requestFlags
 	command := &cobra.Command{
 		Use:   "request --payee ADDRESS --amount AMOUNT",
 		Short: "Print a payment request as a URI and a QR code",
@@ -32,51 +42,93 @@ func newPaymentRequestCommand() *cobra.Command {
 			"With a network and its gateways, a request that expires within 6 minutes gets a last_epoch. The ledger\n" +
 			"then settles it once for each payer, and a wallet needs no sequence number for it.\n\n" +
 			"Another expiry makes another request, which a second device would pay again. So --renew waits until about\n" +
-			"8 s after the expiry, and needs every gateway to list no payment. --reference fails if one lists a payment.",
-		Example: "  voltra payment request --payee $(voltra key show shop.key) --amount 3.50 --png request.png",
-		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			request, err := sale.parseRequest()
-			if err != nil {
-				return err
-			}
-			if request.ExpiresAt, err = computeExpiry(lifetime); err != nil {
-				return err
-			}
-			if sale.reference != "" && secretPath != "" {
-				return cli.NewUsageError("--secret excludes --reference, because the reference is derived from the secret")
-			}
-			if sale.uri != "" {
-				if request, err = renewRequest(command, &flags, sale.uri, lifetime); err != nil {
-					return err
-				}
-			} else if !isOffline {
-				if request.LastEpoch, err = fetchLastEpoch(command, &flags, request, lifetime); err != nil {
-					return err
-				}
-			}
-			var secret payment.Secret
-			if sale.reference+sale.uri == "" {
-				request.Reference, secret = client.NewReference()
-			}
-			if secretPath != "" {
-				if err := createSecretFile(secretPath, secret, request); err != nil {
-					return err
-				}
-			}
-			return printRequest(command, request, imagePath)
-		},
+			"8 s after the expiry, and needs every gateway to list no payment. --reference fails if one lists a payment.\n\n" +
+			"With --min-amount, the payer can choose any amount from it on, and --amount is the default. A --reusable\n" +
+			"request never expires, and suits a printed code: the till begins each sale with 'payment wait --new-sale'.",
+		Example: "  voltra payment request --payee $(voltra key show shop.key) --amount 3.50 --png request.png\n" +
+			"  voltra payment request --payee ADDRESS --min-amount 0.01 --reusable --field label=Cafe",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return flags.runRequest(command) },
 	}
-	sale.addFieldFlags(command)
+	flags.sale.addFieldFlags(command)
 	flags.addFlags(command, lastEpochTimeout)
-	command.Flags().BoolVar(&isOffline, "offline", false, "ask no gateway, and omit last_epoch")
-	command.Flags().DurationVar(&lifetime, "expires-in", 5*time.Minute, "time until the request expires")
-	command.Flags().StringVar(&imagePath, "png", "", "also write the QR code to this new file")
-	command.Flags().StringVar(&secretPath, "secret", "", "write to this new file the secret with which 'payment cancel' needs no key")
-	command.Flags().StringVar(&sale.uri, "renew", "", "URI of an expired request, instead of --payee, --amount and --reference; --timeout then defaults to 10s")
-	command.MarkFlagsMutuallyExclusive("renew", "offline")
-	command.MarkFlagsMutuallyExclusive("renew", "secret")
+	command.Flags().BoolVar(&flags.isOffline, "offline", false, "ask no gateway, and omit last_epoch")
+	command.Flags().DurationVar(&flags.lifetime, "expires-in", defaultRequestLifetime, "time until the request expires")
+	command.Flags().StringVar(&flags.minAmount, "min-amount", "", "let the payer choose any amount from this one on, as for a tip")
+	command.Flags().BoolVar(&flags.isReusable, "reusable", false, "let each payer pay the request any number of times")
+	command.Flags().StringArrayVar(&flags.fields, "field", nil, "NAME=VALUE of an optional field that wallets ignore; repeat for more")
+	command.Flags().StringVar(&flags.imagePath, "png", "", "also write the QR code to this new file")
+	command.Flags().StringVar(&flags.secretPath, "secret", "", "write to this new file the secret with which 'payment cancel' needs no key")
+	command.Flags().StringVar(&flags.sale.uri, "renew", "", "URI of an expired request, instead of --payee, --amount and --reference; --timeout then defaults to 10s")
+	for _, name := range []string{"offline", "secret", "min-amount", "reusable"} {
+		command.MarkFlagsMutuallyExclusive("renew", name)
+	}
+	command.MarkFlagsMutuallyExclusive("reusable", "expires-in")
 	return command
+}
+
+// parseRequest returns the request without a drawn reference and without last_epoch.
+func (f *requestFlags) parseRequest() (request payment.Request, err error) {
+	sale := f.sale
+	var minAmount uint64
+	if f.minAmount != "" {
+		if minAmount, err = payment.ParseAmount(f.minAmount); err != nil {
+			return request, cli.NewUsageError("--min-amount: %w", err)
+		}
+		sale.amount = cmp.Or(sale.amount, f.minAmount)
+	}
+	if request, err = sale.parseRequest(); err != nil {
+		return request, err
+	}
+	if request.MinAmount, request.IsReusable = minAmount, f.isReusable; request.CheckAmount() != nil {
+		return request, cli.NewUsageError("--amount is below --min-amount")
+	} else if f.sale.amount == "" {
+		request.Amount = 0
+	}
+	if sale.reference != "" && f.secretPath != "" {
+		return request, cli.NewUsageError("--secret excludes --reference, because the reference is derived from the secret")
+	}
+	if !f.isReusable {
+		request.ExpiresAt, err = computeExpiry(f.lifetime)
+	}
+	return request, err
+}
+
+func (f *requestFlags) runRequest(command *cobra.Command) error {
+	request, err := f.parseRequest()
+	if err != nil {
+		return err
+	}
+	fields := map[string]string{}
+	for _, field := range f.fields {
+		name, value, hasValue := strings.Cut(field, "=")
+		if _, isRepeated := fields[name]; !hasValue || isRepeated {
+			return cli.NewUsageError("--field is %.64q, expected NAME=VALUE with a new name", field)
+		}
+		fields[name] = value
+	}
+	if f.sale.uri != "" {
+		request, err = renewRequest(command, &f.clientFlags, f.sale.uri, f.lifetime)
+	} else if !f.isOffline && !f.isReusable {
+		request.LastEpoch, err = fetchLastEpoch(command, &f.clientFlags, request, f.lifetime)
+	}
+	if err != nil {
+		return err
+	}
+	var secret payment.Secret
+	if f.sale.reference+f.sale.uri == "" {
+		request.Reference, secret = client.NewReference()
+	}
+	uri, err := request.FormatURIWith(fields)
+	if err != nil {
+		return cli.NewUsageError("--field: %w", err)
+	}
+	if f.secretPath != "" {
+		if err := createSecretFile(f.secretPath, secret, request); err != nil {
+			return err
+		}
+	}
+	return printRequest(command, request, uri, f.imagePath)
 }
 
 func renewRequest(command *cobra.Command, flags *clientFlags, uri string, lifetime time.Duration) (payment.Request, error) {
@@ -116,8 +168,7 @@ func fetchLastEpoch(command *cobra.Command, flags *clientFlags, request payment.
 	return lastEpoch, err
 }
 
-func printRequest(command *cobra.Command, request payment.Request, imagePath string) error {
-	uri := request.FormatURI()
+func printRequest(command *cobra.Command, request payment.Request, uri, imagePath string) error {
 	code, err := qr.Encode(uri)
 	if err != nil {
 		return err
@@ -135,12 +186,18 @@ func printRequest(command *cobra.Command, request payment.Request, imagePath str
 	if output, isFile := command.OutOrStdout().(*os.File); isFile && term.IsTerminal(int(output.Fd())) {
 		text = code.FormatText(os.Getenv("NO_COLOR") == "") + uri
 	}
+	var expiresAt string
+	if !request.IsReusable {
+		expiresAt = payment.FormatTime(request.ExpiresAt)
+	}
 	return cli.Print(command, struct {
-		URI       string            `json:"uri"`
-		Payee     payment.Address   `json:"payee"`
-		Amount    uint64            `json:"amount,string"`
-		Reference payment.Reference `json:"reference"`
-		ExpiresAt string            `json:"expires_at"`
-		LastEpoch uint64            `json:"last_epoch,omitempty,string"`
-	}{uri, request.Payee, request.Amount, request.Reference, payment.FormatTime(request.ExpiresAt), request.LastEpoch}, text)
+		URI        string            `json:"uri"`
+		Payee      payment.Address   `json:"payee"`
+		Amount     uint64            `json:"amount,omitempty,string"`
+		MinAmount  uint64            `json:"min_amount,omitempty,string"`
+		Reference  payment.Reference `json:"reference"`
+		ExpiresAt  string            `json:"expires_at,omitempty"`
+		LastEpoch  uint64            `json:"last_epoch,omitempty,string"`
+		IsReusable bool              `json:"reusable,omitempty"`
+	}{uri, request.Payee, request.Amount, request.MinAmount, request.Reference, expiresAt, request.LastEpoch, request.IsReusable}, text)
 }

@@ -35,7 +35,7 @@ func newPaymentWaitCommand() *cobra.Command {
 		Short: "Wait for the payments of a request, whoever submits them",
 		Long: "Wait until a payment with the payee, amount and reference of the request URI is final, verify it, and print it.\n" +
 			"Nothing proves that there is no second payment; --follow reports each one. A payment with the reference\n" +
-			"and another amount is reported as unmatched, and the wait goes on. The wait can start late:\n" +
+			"and another amount is reported as unmatched unless min_amount allows it. The wait can start late:\n" +
 			"a validator finds about the last 4 million payments, as far as its checkpoint log reaches.\n\n" +
 			"For a request that is used repeatedly, such as a printed code, pass --new-sale or --sale-file.\n" +
 			"An earlier payment is then reported as an unmatched repeat.\n\n" +
@@ -50,7 +50,9 @@ func newPaymentWaitCommand() *cobra.Command {
 			if request.Reference == (payment.Reference{}) {
 				return cli.NewUsageError("the reference of the request is all zeros, which identifies no sale")
 			}
-			if !command.Flags().Changed("timeout") {
+			if request.IsReusable && !command.Flags().Changed("timeout") {
+				flags.timeout = defaultRequestLifetime
+			} else if !command.Flags().Changed("timeout") {
 				flags.timeout = min(max(time.Until(time.Unix(int64(request.ExpiresAt), 0)), 0), 365*24*time.Hour) + expiryMargin
 			}
 			printer := waitPrinter{command: command, startTime: time.Now()}
@@ -64,13 +66,13 @@ func newPaymentWaitCommand() *cobra.Command {
 				if errors.Is(err, client.ErrNoPayment) {
 					return cli.ExitError{Code: cli.ExitUnknown, Err: err}
 				}
-				return err
+				return addExitCode(err)
 			})
 		},
 	}
 	flags.addFlags(command, 0)
 	start.addFlags(command)
-	command.Flags().Lookup("timeout").Usage += fmt.Sprintf(" (default: until %v after the request expires)", expiryMargin)
+	command.Flags().Lookup("timeout").Usage += fmt.Sprintf(" (default: until %v after the request expires, or %v if it is reusable)", expiryMargin, defaultRequestLifetime)
 	command.Flags().BoolVar(&shouldFollow, "follow", false, "print each payment as it becomes final, until the timeout")
 	return command
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,6 +28,8 @@ func TestRetailCommands(t *testing.T) {
 		{"offline purchases", checkOfflinePurchases},
 		{"refund with the key", checkRefundWithKey},
 		{"refund service", checkRefundService},
+		{"tip", checkTip},
+		{"printed code with an open amount", checkReusableRequest},
 		{"list of payments", checkPaymentList},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(newPayerFixture(t, network, walletIndex)) })
@@ -85,4 +88,29 @@ func checkPaymentList(f *payerFixture) {
 	f.requireOutput(cli.ExitRefused, `"paid_count": 50`, append(send, "--expected-total", "5100")...)
 	f.requireOutput(cli.ExitRefused, `"repeat_count": 50`, append(send, "--expected-total", "5100")...)
 	f.requireShopBalance(10000)
+}
+
+func checkTip(f *payerFixture) {
+	request := f.requestPayment("--payee", f.shop, "--amount", "3.50", "--min-amount", "3.50", "--field", "label=Cafe")
+	require.True(f, strings.HasSuffix(request, "&label=Cafe"), request)
+	f.requireFailure(cli.ExitUsage, "at least 3.50", "payment", "send", request, "--amount", "3.49", "--key", f.key)
+	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "send", request, "--amount", "4", "--key", f.key)
+	f.requireOutput(cli.ExitSuccess, `"repeat": true`, "payment", "send", request, "--key", f.key)
+	require.NotContains(f, f.requireOutput(cli.ExitSuccess, `"amount": "400"`, "payment", "wait", request), "unmatched")
+	f.requireOutput(cli.ExitSuccess, `"amount": "400"`, "payment", "refund", request, "--id", "1", "--key", f.getPath("shop.key"))
+	f.requireShopBalance(0)
+}
+
+func checkReusableRequest(f *payerFixture) {
+	request := f.requestPayment("--payee", f.shop, "--min-amount", "1", "--reusable")
+	f.requireFailure(cli.ExitUsage, "--amount", "payment", "send", request, "--key", f.key)
+	f.requireFailure(cli.ExitUsage, "--new-sale", "payment", "wait", request)
+	first := f.signPayment("first.json", request, "--amount", "2")
+	f.requireFailure(cli.ExitUsage, "--new-sale", "payment", "submit", first, "--request", request)
+	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "submit", first, "--request", request, "--new-sale")
+	sale := []string{"--sale-file", f.getPath("sale.json")}
+	f.requireOutput(cli.ExitVerificationFailed, `"repeat"`, append([]string{"payment", "submit", first, "--request", request}, sale...)...)
+	require.NotContains(f, f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "send", request, "--amount", "2", "--key", f.key), "repeat")
+	f.requireOutput(cli.ExitSuccess, `"sequence": "1"`, append([]string{"payment", "wait", request}, sale...)...)
+	f.requireShopBalance(400)
 }

@@ -108,8 +108,8 @@ func (f *payerFlags) runPayer(command *cobra.Command, arguments []string, run fu
 	} else if len(arguments) > 0 {
 		f.sale.uri = arguments[0]
 	}
-	request, err := f.sale.parseRequest()
-	if err == nil && f.sale.uri == "" {
+	request, err := f.parseChosenRequest()
+	if err == nil && (f.sale.uri == "" || request.IsReusable) {
 		request.ExpiresAt, err = computeExpiry(f.lifetime)
 	}
 	request.ExpiresAt = max(request.ExpiresAt, 1) // For the wallet, 0 is not in the past but selects a default.
@@ -130,6 +130,21 @@ func (f *payerFlags) runPayer(command *cobra.Command, arguments []string, run fu
 	})
 }
 
+// parseChosenRequest takes the amount of a request URI with min_amount from --amount, if that is set.
+func (f *payerFlags) parseChosenRequest() (payment.Request, error) {
+	request, err := payment.ParseRequest(f.sale.uri)
+	if err != nil || request.MinAmount == 0 || f.sale.payee+f.sale.reference != "" {
+		return f.sale.parseRequest()
+	}
+	if f.sale.amount != "" {
+		request.Amount, err = payment.ParseAmount(f.sale.amount)
+	}
+	if err = cmp.Or(err, request.CheckAmount()); err != nil {
+		return request, cli.NewUsageError("--amount: %w", err)
+	}
+	return request, nil
+}
+
 // adviseConfirmation names the flag that prevents a decline.
 func adviseConfirmation(err error) error {
 	switch declined, isDeclined := errors.AsType[*client.DeclinedError](err); {
@@ -144,7 +159,7 @@ func adviseConfirmation(err error) error {
 // loadPreviousOutput reports whether the output file holds a payment of request, as when a command is repeated after exit code 4.
 func (f *payerFlags) loadPreviousOutput(request payment.Request) bool {
 	previous := &f.previousOutput
-	return readJSONFile(strings.NewReader(""), f.outputPath, previous) == nil && request.Reference != payment.Reference{} &&
+	return readJSONFile(strings.NewReader(""), f.outputPath, previous) == nil && request.Reference != payment.Reference{} && !request.IsReusable &&
 		client.ExpectSale(previous.Payee, previous.Amount, previous.Reference) == client.ExpectSale(request.Payee, request.Amount, request.Reference)
 }
 
@@ -158,7 +173,8 @@ func newPaymentSendCommand() *cobra.Command {
 			"--reference, is paid once by this wallet file, which remembers it for 31 days after its expiry.\n" +
 			"A request with last_epoch is also paid once by all devices with the same key. Without last_epoch,\n" +
 			"a file that lacks payments of its account signs only with --confirm-unpaid.\n" +
-			"A request that is paid already is printed as a repeat, with the time of its payment.\n\n" + paymentListHelp +
+			"A request that is paid already is printed as a repeat, with the time of its payment. A reusable one is paid\n" +
+			"each time. If a request has min_amount, --amount chooses the amount.\n\n" + paymentListHelp +
 			"Earlier payments from 'payment sign' that no shop has submitted are cancelled first." + exitCodeHelp +
 			"\nExit code 3 with the status declined means that nothing was signed: fix the named cause and repeat.",
 		Example: "  voltra payment send --devnet DIR --key customer.key --payee ADDRESS --amount 3.50\n" +
@@ -195,10 +211,10 @@ func newPaymentSendCommand() *cobra.Command {
 }
 
 // checkRepeatedPayment keeps a user who repeats a command after an unknown outcome from paying twice.
-// The wallet itself recognizes only requests that have a reference.
+// The wallet itself recognizes only requests that have a reference and are not reusable.
 func checkRepeatedPayment(network *client.Network, wallet *client.Wallet, request payment.Request) error {
 	for _, pending := range wallet.ListSent() {
-		if request.Reference == (payment.Reference{}) && pending.Reference == request.Reference && pending.Payee == request.Payee && pending.Amount == request.Amount {
+		if (request.IsReusable || request.Reference == payment.Reference{}) && pending.Reference == request.Reference && pending.Payee == request.Payee && pending.Amount == request.Amount {
 			return cli.ExitError{Code: cli.ExitUnknown, Err: fmt.Errorf(
 				"no payment was signed, because the identical payment %s has an unknown outcome; run 'voltra wallet resume' or 'voltra wallet cancel' first, and then this command if you mean a further payment", pending.ComputeID(network.GetID()))}
 		}

@@ -123,7 +123,7 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 		defer s.sales.removeWait(anyAmount, anyAmountWait)
 	}
 	if len(s.sales.getMatches(wait).final) == 0 {
-		query.addMatches(nil, s.listArchivedMatches(query.sale))
+		query.addMatches(nil, s.listArchivedMatches(query.sale, input.HasOtherAmounts))
 	}
 	query.awaitPayments(ctx, wait, anyAmountWait)
 	response := payment.SaleResponse{Payments: []payment.SalePayment{}}

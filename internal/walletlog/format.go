@@ -32,6 +32,8 @@ const (
 	recordSuffixSize = len(payment.Signature{}) + 3*8 + 2
 	// recordMarker tells a record from one of an earlier version, which the index can hold too.
 	recordMarker = 0x80
+	// chosenAmountBit and reusableBit are in the same byte, above the state.
+	chosenAmountBit, reusableBit = 0x40, 0x20
 )
 
 var crcTable = crc32.MakeTable(crc32.Castagnoli)
@@ -162,7 +164,14 @@ func listFlags(r *walletstate.Record) [8]*bool {
 }
 
 func appendRecord(buffer []byte, record *walletstate.Record) []byte {
-	buffer = append(record.Signed.AppendEncoded(append(buffer, recordMarker+byte(record.State))), record.Signed.Signature[:]...)
+	firstByte := recordMarker + byte(record.State)
+	if record.HasChosenAmount {
+		firstByte |= chosenAmountBit
+	}
+	if record.IsReusable {
+		firstByte |= reusableBit
+	}
+	buffer = append(record.Signed.AppendEncoded(append(buffer, firstByte)), record.Signed.Signature[:]...)
 	for _, value := range [...]uint64{uint64(record.HandedOverAtMillis), record.Epoch, uint64(record.PaidAtMillis)} {
 		buffer = binary.BigEndian.AppendUint64(buffer, value)
 	}
@@ -177,7 +186,8 @@ func appendRecord(buffer []byte, record *walletstate.Record) []byte {
 
 func decodeRecord(encoded []byte) (record walletstate.Record, isValid bool) {
 	fields, suffix, err := payment.DecodePayment(encoded[1:])
-	record.State = walletstate.State(encoded[0] - recordMarker)
+	record.State = walletstate.State((encoded[0] - recordMarker) &^ (chosenAmountBit | reusableBit))
+	record.HasChosenAmount, record.IsReusable = encoded[0]&chosenAmountBit != 0, encoded[0]&reusableBit != 0
 	if err != nil || len(suffix) < recordSuffixSize || record.State < walletstate.StatePending || record.State > walletstate.StateDuplicate {
 		return record, false
 	}

@@ -19,7 +19,7 @@ import (
 	"voltra.dev/voltra/internal/walletstate"
 )
 
-// headKey is below the key of every sale, because an amount is at least 1.
+// headKey is below the key of every sale, because its reference is not zero.
 var headKey = encodeSaleKey(walletstate.SaleKey{})
 
 var errCorruptIndex = errors.New("the file is corrupt, so the wallet cannot tell which requests it has paid; " + recoveryAdvice)

@@ -123,7 +123,7 @@ func (m *Machine) signPayment(fields payment.Payment, record Record) (signed *en
 	if record.Signed, _, err = payment.SignPayment(m.config.Key, m.config.Network, fields); err != nil {
 		return nil, err
 	}
-	signed = m.addEntry(record.Signed)
+	signed = m.addEntry(&record)
 	m.storeRecord(signed, record)
 	return signed, nil
 }

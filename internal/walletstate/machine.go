@@ -73,7 +73,7 @@ func New(config Config, content Content) *Machine {
 	entries := map[payment.Signature]*entry{}
 	for _, record := range content.Records {
 		if entries[record.Signed.Signature] == nil {
-			entries[record.Signed.Signature] = m.addEntry(record.Signed)
+			entries[record.Signed.Signature] = m.addEntry(&record)
 		}
 		m.setRecord(entries[record.Signed.Signature], record)
 	}
@@ -99,10 +99,10 @@ func (m *Machine) addWrite(record Record) {
 	m.actions.Writes, m.storedCounters = append(m.actions.Writes, Write{m.counters, record}), m.counters
 }
 
-// addEntry makes signed the latest payment of its request.
-func (m *Machine) addEntry(signed payment.Signed) *entry {
-	added := &entry{Record: Record{Signed: signed}}
-	if key := added.GetSaleKey(); key.HasReference() {
+// addEntry makes the payment of record the latest one of its request. setRecord must follow.
+func (m *Machine) addEntry(record *Record) *entry {
+	added := &entry{Record: Record{Signed: record.Signed}}
+	if key := record.GetSaleKey(); key.HasReference() {
 		m.sales[key] = added
 	}
 	return added

@@ -49,7 +49,7 @@ func (p *purchase) getExpiry(m *Machine) uint64 {
 func (e StartPurchase) applyTo(m *Machine) {
 	current, key := &purchase{StartPurchase: e, initialProofCount: m.account.currentProofCount}, GetSaleKey(e.Request)
 	if m.sales[key] == nil && e.Indexed != nil {
-		m.setRecord(m.addEntry(e.Indexed.Signed), *e.Indexed)
+		m.setRecord(m.addEntry(e.Indexed), *e.Indexed)
 	}
 	if sale := m.sales[key]; sale != nil && (sale.State == StateRefused || sale.State == StateDeclined || isExpired(m.now, sale.Signed.ExpiresAt)) {
 		current.replaceable = sale
@@ -60,7 +60,9 @@ func (e StartPurchase) applyTo(m *Machine) {
 
 // canReplace reports whether the call may sign another payment for the request of sale.
 func (p *purchase) canReplace(sale *entry) bool {
-	isSettledByLedger := sale.Signed.IsRanged() && sale.Signed.GetRequest() == p.Request
+	request := sale.Signed.GetRequest()
+	request.MinAmount, request.IsReusable = p.Request.MinAmount, p.Request.IsReusable
+	isSettledByLedger := sale.Signed.IsRanged() && request == p.Request
 	return sale.State == StateRefused && !sale.IsCancelledByPayer && !isSettledByLedger && (p.IsHandOver || p.replaceable == sale)
 }
 
@@ -202,7 +204,7 @@ func (p *purchase) signNewPayment(m *Machine) Reply {
 	} else {
 		fields.Sequence = sequence
 	}
-	var record Record
+	record := Record{HasChosenAmount: p.Request.MinAmount != 0, IsReusable: p.Request.IsReusable}
 	if p.IsHandOver {
 		record.HandedOverAtMillis = m.now.UnixMilli()
 	}

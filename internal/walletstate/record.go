@@ -1,6 +1,7 @@
 package walletstate
 
 import (
+	"crypto/sha256"
 	"time"
 
 	"voltra.dev/voltra/payment"
@@ -38,6 +39,8 @@ type Record struct {
 	IsSuspended bool
 	// IsFiller means that the wallet signed the payment only to spend a free coin.
 	IsFiller bool
+	// HasChosenAmount and IsReusable describe the request, and are part of its SaleKey.
+	HasChosenAmount, IsReusable bool
 	// IsVoidUnknown means that the payment is refused, and no evidence shows whether its void has spent a coin.
 	IsVoidUnknown bool
 	// MayBeOutdated means that the record is from an index that could not detect the loss of a later record of its sale.
@@ -83,16 +86,31 @@ type SaleKey struct {
 }
 
 // GetSaleKey returns the key of request. The ledger identifies a ranged request even without a reference, so the key does too.
+// The reference of a reusable request identifies no purchase, and an amount that the payer chooses does not make another one.
 func GetSaleKey(request payment.Request) SaleKey {
-	if request.LastEpoch != 0 && request.Reference == (payment.Reference{}) {
-		fields := payment.Payment{Kind: payment.KindTransfer, Payee: request.Payee, Amount: request.Amount, ExpiresAt: request.ExpiresAt, LastEpoch: request.LastEpoch}
-		request.Reference = payment.Reference(fields.ComputeRequestID())
+	if request.MinAmount != 0 {
+		request.Amount = 0
+	}
+	if request.LastEpoch != 0 && (request.IsReusable || request.Reference == payment.Reference{}) {
+		fields := payment.Payment{
+			Kind: payment.KindTransfer, Payee: request.Payee, Amount: request.Amount, Reference: request.Reference, ExpiresAt: request.ExpiresAt, LastEpoch: request.LastEpoch,
+		}
+		digest := sha256.Sum256(fields.AppendRequestBytes(nil)) // ComputeRequestID takes the amount 0 for a void.
+		request.Reference = payment.Reference(digest[:])
+	} else if request.IsReusable {
+		request.Reference = payment.Reference{}
 	}
 	return SaleKey{request.Payee, request.Amount, request.Reference}
 }
 
 // GetSaleKey returns the key of the request that the payment pays.
-func (r *Record) GetSaleKey() SaleKey { return GetSaleKey(r.Signed.GetRequest()) }
+func (r *Record) GetSaleKey() SaleKey {
+	request := r.Signed.GetRequest()
+	if request.IsReusable = r.IsReusable; r.HasChosenAmount {
+		request.MinAmount = 1
+	}
+	return GetSaleKey(request)
+}
 
 // HasReference is false for a key that identifies no request.
 func (k SaleKey) HasReference() bool { return k.Reference != payment.Reference{} }

@@ -113,7 +113,7 @@ export class Client {
     if (typeof lifetimeSeconds !== "number" || !(lifetimeSeconds >= 0) || (lastEpoch !== undefined && lifetimeSeconds > MAX_RANGED_LIFETIME_SECONDS)) {
       throw new RangeError(`lifetimeSeconds must be a number of at least 0, and at most ${MAX_RANGED_LIFETIME_SECONDS} for a request with lastEpoch`);
     }
-    if (!(expiresAt > 0)) throw new RangeError("the request has no expiresAt, so it stays payable and needs no renewal");
+    if (!(expiresAt > 0) || previous.isReusable) throw new RangeError("the request has no expiresAt, so it stays payable and needs no renewal");
     const number = await awaitRequestClosed(this.#createReader(options), expiresAt);
     const payable = lastEpoch === undefined ? undefined : { first: Math.max(lastEpoch - MAX_LIFETIME_EPOCHS, 1), last: Math.min(number, lastEpoch) };
     await runWithTimeout(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS, options.signal, (signal) => checkUnpaid(this.#context.ranking.gateways, reader, verifier, payable, signal));

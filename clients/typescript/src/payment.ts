@@ -14,10 +14,14 @@ export interface Sale {
   reference: string;
   /** That of the request. With it, validators that had been replaced before the request cannot prove a payment. */
   lastEpoch?: number;
+  /** Any amount from this one on pays the sale, as with a tip. amount is then the default, or 0 if the payer must choose one. */
+  minAmount?: bigint;
+  /** Each payment is a further purchase, as with a printed code. A submission or a wait then requires the option start. */
+  isReusable?: boolean;
 }
 
 /** The signed fields of a payment. */
-export interface Payment extends Omit<Sale, "lastEpoch"> {
+export interface Payment extends Pick<Sale, "payee" | "amount" | "reference"> {
   payer: string;
   /** The coin. In a ranged payment, it is the lowest that validators can choose. */
   sequence: bigint;
@@ -130,9 +134,14 @@ export function parsePayment(json: string): SignedPayment {
   return signed;
 }
 
+export function acceptsAmount({ amount, minAmount }: Sale, paidAmount: bigint): boolean {
+  return minAmount === undefined ? paidAmount === amount : paidAmount >= checkUint64(minAmount, 1n, "minAmount");
+}
+
 /** Throws a SaleMismatchError unless payment has the payee, amount and reference of sale. */
 export function checkSale(payment: Payment, sale: Sale): void {
-  for (const field of ["payee", "amount", "reference"] as const) {
+  if (sale.minAmount !== undefined && !acceptsAmount(sale, payment.amount)) throw new SaleMismatchError(`payment has the amount ${payment.amount}, expected at least ${sale.minAmount}`);
+  for (const field of sale.minAmount === undefined ? (["payee", "amount", "reference"] as const) : (["payee", "reference"] as const)) {
     if (`${payment[field]}`.toLowerCase() !== `${sale[field]}`.toLowerCase()) {
       throw new SaleMismatchError(`payment has the ${field} ${payment[field]}, expected ${sale[field]}`);
     }
@@ -191,6 +200,8 @@ export class Key {
    */
   async signPayment(networkId: string, fields: FieldsToSign, { replaces = [] }: { replaces?: readonly Payment[] } = {}): Promise<SignedPayment> {
     const { sequence, payee, amount, expiresAt, reference, lastEpoch = (fields as Payment).ranged?.lastEpoch } = fields;
+    if (!acceptsAmount(fields, amount)) throw new RangeError(`amount is ${amount}, expected the payer's choice of at least ${fields.minAmount}`);
+    if (fields.isReusable && !expiresAt) throw new RangeError("a reusable request has no expiry, so the payer must set expiresAt");
     if (lastEpoch === undefined && (sequence === undefined || replaces.length > 0)) throw new RangeError("a request without lastEpoch requires a sequence, and replaces no payment");
     if (replaces.length > MAX_REPLACED_COUNT || replaces.some(({ ranged, payer }) => !ranged || payer !== this.address)) {
       throw new RangeError(`replaces must hold at most ${MAX_REPLACED_COUNT} ranged payments of this key`);

@@ -34,7 +34,7 @@ export async function checkUnpaid(gateways: readonly string[], reader: SaleReade
   await Promise.all(gateways.map(async (gateway) => {
     let paid: ReceivedPayment | undefined;
     try {
-      for (const { attestations, ...claim } of await reader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, limit: 1, requiredEpochs }, signal)) {
+      for (const { attestations, ...claim } of await reader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, limit: 1, hasOtherAmounts: reader.sale.minAmount !== undefined, requiredEpochs }, signal)) {
         await verifier.verifyPacedClaim(claim, attestations, signal);
         paid = claim;
       }

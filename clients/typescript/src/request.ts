@@ -6,18 +6,36 @@ import { checkExpiry, checkUint64, formatAmount, formatTime, parseAmount, parseT
 
 /** What a shop asks a customer to pay. */
 export interface PaymentRequest extends Sale {
-  /** Unix seconds. */
+  /** Unix seconds, or 0 in a reusable request. */
   expiresAt: number;
   /** The last epoch in which the request can be paid, from Client.computeLastEpoch. The ledger then settles it once for each payer. */
   lastEpoch?: number;
 }
 
-/** Returns voltra:ADDRESS?amount=3.50&reference=HEX&expires_at=TIME, and &last_epoch=N if there is one. */
-export function formatRequest({ payee, amount, reference, expiresAt, lastEpoch }: PaymentRequest): string {
+const PARAMETER_NAMES = ["amount", "min_amount", "reference", "expires_at", "last_epoch", "reusable"];
+
+function checkDefaultAmount({ amount, minAmount = 0n }: PaymentRequest): void {
+  if (amount !== 0n && amount < minAmount) throw new RangeError(`amount is ${amount}, expected 0 or at least minAmount`);
+}
+
+/** Returns voltra:ADDRESS?amount=3.50&reference=HEX&expires_at=TIME, with the further parameters that request needs. Wallets ignore optionalFields, such as a label. */
+export function formatRequest(request: PaymentRequest, optionalFields: Record<string, string> = {}): string {
+  const { payee, amount, minAmount, reference, expiresAt, lastEpoch, isReusable } = request;
   decodeAddress(payee);
   decodeHex(reference, 16, "reference");
-  const suffix = lastEpoch === undefined ? "" : `&last_epoch=${checkLastEpoch(lastEpoch)}`;
-  return `voltra:${payee}?amount=${formatAmount(checkUint64(amount, 1n, "amount"))}&reference=${reference}&expires_at=${formatTime(checkExpiry(expiresAt))}${suffix}`;
+  checkDefaultAmount(request);
+  const pairs = [
+    (amount !== 0n || minAmount === undefined) && `amount=${formatAmount(checkUint64(amount, 1n, "amount"))}`,
+    minAmount !== undefined && `min_amount=${formatAmount(checkUint64(minAmount, 1n, "minAmount"))}`,
+    `reference=${reference}`,
+    isReusable ? "reusable=true" : `expires_at=${formatTime(checkExpiry(expiresAt))}`,
+    !isReusable && lastEpoch !== undefined && `last_epoch=${checkLastEpoch(lastEpoch)}`,
+  ];
+  for (const [name, value] of Object.entries(optionalFields)) {
+    if (name === "" || PARAMETER_NAMES.includes(name) || name.startsWith("req-")) throw new RangeError(`${JSON.stringify(name)} is not the name of an optional field`);
+    pairs.push(`${encodeURIComponent(name)}=${encodeURIComponent(value)}`);
+  }
+  return `voltra:${payee}?${pairs.filter(Boolean).join("&")}`;
 }
 
 /** The inverse of formatRequest. It ignores white space around uri, and an unknown parameter unless its name starts with "req-". */
@@ -34,11 +52,19 @@ export function parseRequest(uri: string): PaymentRequest {
     if (values.length !== 1) throw new RangeError(`the parameter ${name} of a payment request occurs ${values.length} times, expected once`);
     return values[0]!;
   };
-  return {
+  const isReusable = parameters.has("reusable");
+  if (isReusable && (getParameter("reusable") !== "true" || parameters.has("expires_at") || parameters.has("last_epoch"))) {
+    throw new RangeError("the parameter reusable must be true, and excludes expires_at and last_epoch");
+  }
+  const request = {
     payee: encodeAddress(decodeAddress(match[1]!)),
-    amount: parseAmount(getParameter("amount")),
+    amount: parameters.has("min_amount") && !parameters.has("amount") ? 0n : parseAmount(getParameter("amount")),
     reference: encodeHex(decodeHex(getParameter("reference"), 16, "reference")),
-    expiresAt: parseTime(getParameter("expires_at")),
+    expiresAt: isReusable ? 0 : parseTime(getParameter("expires_at")),
     ...(parameters.has("last_epoch") && { lastEpoch: parseLastEpoch(getParameter("last_epoch")) }),
+    ...(parameters.has("min_amount") && { minAmount: parseAmount(getParameter("min_amount")) }),
+    ...(isReusable && { isReusable }),
   };
+  checkDefaultAmount(request);
+  return request;
 }

@@ -14,7 +14,8 @@ export interface SaleStart {
 /** A repeat has no time if no gateway proves one within a slice of a wait. */
 const TIME_TIMEOUT_MILLIS = 3000;
 
-export function checkStart(start: SaleStart | undefined): void {
+export function checkStart(start: SaleStart | undefined, sale?: { isReusable?: boolean }): void {
+  if (start === undefined && sale?.isReusable) throw new RangeError("the request is reusable, so any earlier payment would pay it; pass a result of beginSale as the option start");
   if (start !== undefined && !Number.isSafeInteger(start?.checkpoint)) throw new RangeError("start must be a result of beginSale");
 }
 

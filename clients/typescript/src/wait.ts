@@ -3,7 +3,7 @@
 import { NoPaymentError } from "./errors.js";
 import { PollSchedule, RejectionError } from "./polls.js";
 import { runWithTimeout, waitMillis } from "./http.js";
-import type { Sale } from "./payment.js";
+import { type Sale, acceptsAmount } from "./payment.js";
 import { type SaleStart, checkStart, findRepeat, getFirstEpoch } from "./sale_start.js";
 import { ProofLease } from "./slow_link.js";
 import { DEFAULT_TIMEOUT_MILLIS, type SubmissionContext } from "./submission.js";
@@ -79,7 +79,7 @@ export class SaleWait {
     private readonly options: WatchOptions,
     private readonly onPayment?: (received: ReceivedPayment) => void,
   ) {
-    checkStart(options.start);
+    checkStart(options.start, sale);
     this.#reader = new SaleReader(context, sale, options.start);
     this.#proofs = new ProofLease(context.link);
     this.#verifier = new ClaimVerifier(context, history.proofQueues, sale, options.start);
@@ -183,7 +183,7 @@ export class SaleWait {
         const claimSignal = this.#hasResult() ? AbortSignal.abort() : signal;
         await runWithTimeout(SLICE_TIMEOUT_MILLIS, claimSignal, (requestSignal) => this.#verifier.verifyPacedClaim(claim, attestations, requestSignal));
         const repeat = await findRepeat(this.context, this.options.start, claim, claimSignal);
-        if (!signal.aborted) this.#addPayment(repeat ?? claim, !repeat && claim.payment.amount === this.#reader.sale.amount);
+        if (!signal.aborted) this.#addPayment(repeat ?? claim, !repeat && acceptsAmount(this.#reader.sale, claim.payment.amount));
       }
     } finally {
       if (this.#hasResult()) this.#completion.abort();
@@ -194,7 +194,7 @@ export class SaleWait {
   /** A reused request can have any number of earlier payments, so the wait asks only for the newest one. */
   #selectPayments(): Partial<SaleQuery> {
     const { start } = this.options;
-    const selection = { knownIds: [...this.#knownIds], hasOtherAmounts: this.#unmatched.length < MAX_SALE_PAYMENTS };
+    const selection = { knownIds: [...this.#knownIds], hasOtherAmounts: this.#reader.sale.minAmount !== undefined || this.#unmatched.length < MAX_SALE_PAYMENTS };
     if (!start) return selection;
     return this.#unmatched.some(({ isRepeat }) => isRepeat) ? { ...selection, minEpoch: getFirstEpoch(start) } : { ...selection, limit: 1 };
   }

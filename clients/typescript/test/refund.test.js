@@ -13,7 +13,7 @@ async function requestRefund(context, { amount = 100n, isAttested = true, answer
   const id = await computePaymentId(network.id, signed);
   const [url, gateway] = await startGateways(context, [
     (_, { headers }) => (headers.authorization !== "Bearer secret" ? [500, {}] : (answer ?? { payment_id: id, payment: JSON.parse(formatPayment(signed)), status: "final", ...claims })),
-    () => (isAttested ? attestOutcome(id, "final", [0, 1, 2]) : [502, {}]),
+    () => (isAttested ? attestOutcome(id, "final", [0, 1, 2, 3]) : [502, {}]),
   ]);
   return new Client({ network, gateways: [gateway] }).requestRefund({ url, token: "secret" }, refund, { timeoutMillis: isAttested || claims.repeat ? 60_000 : 1000 });
 }

@@ -82,3 +82,15 @@ test("attestors are chosen and encoded as published", () => {
   const orders = new Set(Array.from({ length: 500 }, () => drawOrder(3).join("")));
   assert.deepEqual([...orders].sort(), ["012", "021", "102", "120", "201", "210"]);
 });
+
+test("requests with a minimum amount, reusable ones and refunds have the published forms", async () => {
+  for (const { uri, optional_fields, amount, min_amount, reusable } of vectors.requests) {
+    const request = voltra.parseRequest(uri);
+    assert.deepEqual([request.amount, request.minAmount ?? 0n, request.isReusable === true], [BigInt(amount), BigInt(min_amount), reusable]);
+    assert.equal(voltra.formatRequest(request, optional_fields), uri);
+  }
+  for (const { body, reference } of vectors.refunds) {
+    const refund = { sale: voltra.parsePayment(JSON.stringify(body.sale)), id: body.refund_id, amount: BigInt(body.amount) };
+    assert.equal((await voltra.describeRefund(networkId, refund)).reference, reference);
+  }
+});

@@ -75,8 +75,13 @@ export function parsePayment(json) {
     encodeFields(signed);
     return signed;
 }
+export function acceptsAmount({ amount, minAmount }, paidAmount) {
+    return minAmount === undefined ? paidAmount === amount : paidAmount >= checkUint64(minAmount, 1n, "minAmount");
+}
 export function checkSale(payment, sale) {
-    for (const field of ["payee", "amount", "reference"]) {
+    if (sale.minAmount !== undefined && !acceptsAmount(sale, payment.amount))
+        throw new SaleMismatchError(`payment has the amount ${payment.amount}, expected at least ${sale.minAmount}`);
+    for (const field of sale.minAmount === undefined ? ["payee", "amount", "reference"] : ["payee", "reference"]) {
         if (`${payment[field]}`.toLowerCase() !== `${sale[field]}`.toLowerCase()) {
             throw new SaleMismatchError(`payment has the ${field} ${payment[field]}, expected ${sale[field]}`);
         }
@@ -114,6 +119,10 @@ export class Key {
     }
     async signPayment(networkId, fields, { replaces = [] } = {}) {
         const { sequence, payee, amount, expiresAt, reference, lastEpoch = fields.ranged?.lastEpoch } = fields;
+        if (!acceptsAmount(fields, amount))
+            throw new RangeError(`amount is ${amount}, expected the payer's choice of at least ${fields.minAmount}`);
+        if (fields.isReusable && !expiresAt)
+            throw new RangeError("a reusable request has no expiry, so the payer must set expiresAt");
         if (lastEpoch === undefined && (sequence === undefined || replaces.length > 0))
             throw new RangeError("a request without lastEpoch requires a sequence, and replaces no payment");
         if (replaces.length > MAX_REPLACED_COUNT || replaces.some(({ ranged, payer }) => !ranged || payer !== this.address)) {

@@ -27,7 +27,7 @@ export async function checkUnpaid(gateways, reader, verifier, requiredEpochs, si
     await Promise.all(gateways.map(async (gateway) => {
         let paid;
         try {
-            for (const { attestations, ...claim } of await reader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, limit: 1, requiredEpochs }, signal)) {
+            for (const { attestations, ...claim } of await reader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, limit: 1, hasOtherAmounts: reader.sale.minAmount !== undefined, requiredEpochs }, signal)) {
                 await verifier.verifyPacedClaim(claim, attestations, signal);
                 paid = claim;
             }

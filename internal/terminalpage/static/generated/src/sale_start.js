@@ -1,6 +1,8 @@
 import { CheckpointReader } from "./checkpoint.js";
 const TIME_TIMEOUT_MILLIS = 3000;
-export function checkStart(start) {
+export function checkStart(start, sale) {
+    if (start === undefined && sale?.isReusable)
+        throw new RangeError("the request is reusable, so any earlier payment would pay it; pass a result of beginSale as the option start");
     if (start !== undefined && !Number.isSafeInteger(start?.checkpoint))
         throw new RangeError("start must be a result of beginSale");
 }

@@ -46,7 +46,7 @@ export class Submission {
     async awaitResult() {
         const { paymentId, context: { ranking, trustGateways }, options: { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, onNotice } } = this;
         checkTimeout(timeoutMillis);
-        checkStart(this.options.start);
+        checkStart(this.options.start, this.cancellationBody ? undefined : this.sale);
         const watch = onNotice && !this.cancellationBody ? new AbortController() : undefined;
         if (watch)
             void this.#pollNotices(watch.signal);

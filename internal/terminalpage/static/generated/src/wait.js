@@ -1,6 +1,7 @@
 import { NoPaymentError } from "./errors.js";
 import { PollSchedule, RejectionError } from "./polls.js";
 import { runWithTimeout, waitMillis } from "./http.js";
+import { acceptsAmount } from "./payment.js";
 import { checkStart, findRepeat, getFirstEpoch } from "./sale_start.js";
 import { ProofLease } from "./slow_link.js";
 import { DEFAULT_TIMEOUT_MILLIS } from "./submission.js";
@@ -42,7 +43,7 @@ export class SaleWait {
         this.history = history;
         this.options = options;
         this.onPayment = onPayment;
-        checkStart(options.start);
+        checkStart(options.start, sale);
         this.#reader = new SaleReader(context, sale, options.start);
         this.#proofs = new ProofLease(context.link);
         this.#verifier = new ClaimVerifier(context, history.proofQueues, sale, options.start);
@@ -141,7 +142,7 @@ export class SaleWait {
                 await runWithTimeout(SLICE_TIMEOUT_MILLIS, claimSignal, (requestSignal) => this.#verifier.verifyPacedClaim(claim, attestations, requestSignal));
                 const repeat = await findRepeat(this.context, this.options.start, claim, claimSignal);
                 if (!signal.aborted)
-                    this.#addPayment(repeat ?? claim, !repeat && claim.payment.amount === this.#reader.sale.amount);
+                    this.#addPayment(repeat ?? claim, !repeat && acceptsAmount(this.#reader.sale, claim.payment.amount));
             }
         }
         finally {
@@ -152,7 +153,7 @@ export class SaleWait {
     }
     #selectPayments() {
         const { start } = this.options;
-        const selection = { knownIds: [...this.#knownIds], hasOtherAmounts: this.#unmatched.length < MAX_SALE_PAYMENTS };
+        const selection = { knownIds: [...this.#knownIds], hasOtherAmounts: this.#reader.sale.minAmount !== undefined || this.#unmatched.length < MAX_SALE_PAYMENTS };
         if (!start)
             return selection;
         return this.#unmatched.some(({ isRepeat }) => isRepeat) ? { ...selection, minEpoch: getFirstEpoch(start) } : { ...selection, limit: 1 };

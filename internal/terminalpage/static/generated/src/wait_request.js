@@ -55,8 +55,8 @@ export class SaleReader {
     constructor(context, sale, start) {
         this.context = context;
         this.start = start;
-        this.sale = { payee: encodeAddress(decodeAddress(sale.payee)), amount: sale.amount, reference: encodeHex(decodeHex(sale.reference, 16, "reference")) };
-        if (typeof sale.amount !== "bigint" || sale.amount < 1n || /^0+$/.test(sale.reference))
+        this.sale = { payee: encodeAddress(decodeAddress(sale.payee)), amount: sale.amount || sale.minAmount, minAmount: sale.minAmount, reference: encodeHex(decodeHex(sale.reference, 16, "reference")) };
+        if (typeof this.sale.amount !== "bigint" || this.sale.amount < 1n || /^0+$/.test(sale.reference))
             throw new RangeError("a wait requires a bigint amount and a reference that are not zero");
     }
     async fetchPayments(gateway, query, signal, onSlowStart) {
