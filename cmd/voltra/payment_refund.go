@@ -40,7 +40,7 @@ func newPaymentRefundCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error { return flags.runRefund(command, arguments[0]) },
 	}
-	flags.walletFlags.addFlags(command)
+	flags.addFlags(command)
 	flags.timeout, command.Flags().Lookup("timeout").DefValue = refundTimeout, refundTimeout.String()
 	flags.addConfirmationFlag(command)
 	command.Flags().StringVar(&flags.id, "id", "", "refund ID, which no other refund of the sale's reference has")
