@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"voltra.dev/voltra/internal/batchcert"
 	"voltra.dev/voltra/internal/failover"
 	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
@@ -35,13 +36,21 @@ func (c *Client) isOrderCurrent(attestors attestorOrder) bool {
 	return attestors.verifier == c.config.Network.state.Load().verifier
 }
 
+// getCertificateClock returns zero on a slow link, where attestations arrive sooner because they are a quarter smaller.
+func (c *Client) getCertificateClock() time.Time {
+	if c.link.isSlow() {
+		return time.Time{}
+	}
+	return time.Now()
+}
+
 // requestOutcomes is sendRequest. If asksForProof, it adds the client's attestors to the query string of target,
 // and repeats the request if the validators have changed by its end.
 func (c *Client) requestOutcomes(ctx context.Context, target string, body []byte, asksForProof bool) ([]byte, attestorOrder, error) {
 	for {
 		attestors, parameter := c.getAttestorOrder(), ""
 		if asksForProof && !c.config.TrustGateways {
-			parameter = "&attestors=" + payment.EncodeAttestors(attestors.order.GetAttestors())
+			parameter = failover.FormatProofQuery(attestors.order.GetAttestors(), c.getCertificateClock())
 		}
 		content, err := c.sendRequest(ctx, target+parameter, body)
 		if err != nil || parameter == "" || c.isOrderCurrent(attestors) {
@@ -50,9 +59,9 @@ func (c *Client) requestOutcomes(ctx context.Context, target string, body []byte
 	}
 }
 
-// verifyAttestations checks the encoded attestations of outcome. After trust.AttestationPeriod, it first needs a recent checkpoint (R22).
+// verifyAttestations checks the encoded attestations or batch certificate of outcome. After trust.AttestationPeriod, it first needs a recent checkpoint (R22).
 func (c *Client) verifyAttestations(ctx context.Context, attestors attestorOrder, sale Sale, outcome payment.Outcome, encoded []byte) error {
-	attestations, err := payment.DecodeAttestations(encoded)
+	proof, err := batchcert.DecodeProof(encoded)
 	if err != nil {
 		return err
 	}
@@ -68,5 +77,6 @@ func (c *Client) verifyAttestations(ctx context.Context, attestors attestorOrder
 	if !c.isOrderCurrent(attestors) {
 		return errOutdatedOrder
 	}
-	return failover.VerifyAttestations(attestors.verifier, attestors.order, outcome, sale.selectAttestations(outcome.Epoch, attestations))
+	proof.Attestations = sale.selectAttestations(outcome.Epoch, proof.Attestations) // A batch certificate proves the exact epoch.
+	return failover.VerifyProof(attestors.verifier, attestors.order, time.Now(), outcome, proof)
 }

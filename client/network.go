@@ -55,7 +55,7 @@ func newVerifier(chain *trust.Chain) *failover.Verifier {
 	latest := chain.GetLatest()
 	count := latest.Parameters.ValidatorCount
 	return &failover.Verifier{
-		NetworkID: chain.NetworkID, Keyring: latest.Keyring,
+		NetworkID: chain.NetworkID, Keyring: latest.Keyring, ConfigurationHash: latest.Hash, Committee: params.ComputeCommitteeRule(count),
 		Thresholds: params.SelectThresholds(count, latest.AttestationThresholds), Cache: failover.NewSignatureCache(count),
 	}
 }

@@ -52,6 +52,12 @@ func (m *linkMeter) isFast() bool {
 	return !m.isCongested && time.Since(m.fastResponseTime) < fastLinkLifetime
 }
 
+func (m *linkMeter) isSlow() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.isCongested
+}
+
 func (c *Client) allowsConcurrentProofs() bool {
 	return c.config.TrustGateways || c.config.Network.getValidatorCount() <= maxSmallValidatorCount || c.link.isFast()
 }

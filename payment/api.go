@@ -20,7 +20,7 @@ type Response struct {
 	IsContested  bool   `json:"contested,omitempty" doc:"The pending payment has a known rival"`
 	IsBehindGap  bool   `json:"behind_gap,omitempty" doc:"The pending payment waits for an earlier sequence number of the payer"`
 	IsForgotten  bool   `json:"forgotten,omitempty" doc:"The coin is spent, and this validator does not know by which payment"`
-	Attestations []byte `json:"attestations,omitempty" doc:"Signed outcomes of the requested attestors"`
+	Attestations []byte `json:"attestations,omitempty" doc:"Signed outcomes of the requested attestors, or a batch certificate if the request has certificate_clock"`
 	Rival        *Rival `json:"rival,omitempty" doc:"From an archive, for a refusal without attestations. The receipt of this rival is the proof"`
 
 	Sequence       *uint64   `json:"sequence,omitempty,string" doc:"The sequence number that has paid the request of a payment of version 2"`

@@ -9,7 +9,7 @@ type SalePayment struct {
 	ExpiresAt    string  `json:"expires_at" format:"date-time"`
 	PaymentID    ID      `json:"payment_id"`
 	Epoch        uint64  `json:"epoch" doc:"Number of a checkpoint whose snapshot holds the payment"`
-	Attestations []byte  `json:"attestations,omitempty" doc:"Signed outcomes of the requested attestors"`
+	Attestations []byte  `json:"attestations,omitempty" doc:"Signed outcomes of the requested attestors, or a batch certificate if the request has certificate_clock"`
 	AgeMillis    uint64  `json:"age_ms,omitempty" doc:"Unproven. Time since the payment became final"`
 	RangedFields
 }

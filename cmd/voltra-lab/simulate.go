@@ -83,6 +83,7 @@ A fault is KIND[,at=D][,for=D][,targets=T][,every=D,repeat=N][,amount=X][,delay=
 	flags.StringVar(&options.costsPath, "measure-costs", "", "time the replicas' code on this machine, and write the costs of --processor with the new values to `FILE`")
 	flags.Float64Var(&config.RepeatPercent, "repeat-percent", 0, "share of the ranged payments that their payer repeats, signs on a second device, cancels or replaces")
 	flags.BoolVar(&config.TrustsGateways, "trust-gateways", false, "terminals accept the answer of an honest gateway without attestations")
+	flags.BoolVar(&config.UsesAttestationsOnly, "attestations-only", false, "terminals accept no batch certificate, as those of earlier releases")
 	flags.Float64Var(&config.ReadPercent, "read-percent", 0, "share of the payers that first read their account at three gateways")
 	flags.DurationVar(&config.ConvergenceTimeout, "convergence-timeout", config.ConvergenceTimeout, "virtual time allowed for convergence after the faults end")
 	flags.Var(&config.MembershipSteps, "membership", "change the validators by steps such as join:3,replace:5,join:1+leave:2; --validators includes the newcomers")

@@ -74,7 +74,7 @@ func (m *serverMetrics) observeStages(reply *gateway.Reply) {
 	}
 	m.stageSeconds.WithLabelValues("entry").Observe(reply.Stages.Entry.Seconds())
 	m.stageSeconds.WithLabelValues("outcome").Observe(reply.Stages.Outcome.Seconds())
-	if len(reply.Attestations) > 0 {
+	if len(reply.Attestations)+len(reply.BatchCertificate) > 0 {
 		m.stageSeconds.WithLabelValues("attestations").Observe(reply.Stages.Attestations.Seconds())
 	}
 }

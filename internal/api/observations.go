@@ -65,7 +65,7 @@ func (s *Server) startObservation(observed *lane.Payment, query *saleQuery) {
 	}
 	requestID := s.observations.addObservation(observation{id: observed.ID, slot: slot, replies: query.replies})
 	if !s.config.Backend.Submit(gateway.Submission{
-		RequestID: requestID, Payment: observed, Attestors: query.attestors,
+		RequestID: requestID, Payment: observed, Attestors: query.attestors, CertificateClock: query.certificateClock,
 		Deadline: query.deadline.Add(attestationTimeout), IsCancelled: query.isEnded, IsObservation: true,
 	}) {
 		s.completeObservation(&gateway.Reply{RequestID: requestID})

@@ -92,6 +92,9 @@ func (s *Server) describePaymentRoutes() {
 			Name: "attestors", In: "query", Description: attestorsText, Explode: new(false),
 			Schema: &huma.Schema{Type: huma.TypeString, Description: attestorsText},
 		}, {
+			Name: "certificate_clock", In: "query", Description: "The client's clock in Unix seconds. With it and attestors, the proof of a final payment can be a batch certificate",
+			Schema: &huma.Schema{Type: huma.TypeInteger, Format: "int64", Minimum: new(0.0)},
+		}, {
 			Name: "priority", In: "query", Description: "low marks a hedge or a late retry, which a gateway near its limit declines first",
 			Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{"low"}},
 		}},

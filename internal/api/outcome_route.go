@@ -55,7 +55,8 @@ func (s *Server) observeOutcome(ctx context.Context, observed *lane.Payment, inp
 	defer isCancelled.Store(true)
 	requestID := s.observations.addObservation(observation{id: observed.ID, slot: slot, replies: replies})
 	if !s.config.Backend.Submit(gateway.Submission{
-		RequestID: requestID, Payment: observed, Attestors: input.attestors, Deadline: time.Now().Add(wait), IsCancelled: isCancelled, IsObservation: true,
+		RequestID: requestID, Payment: observed, Attestors: input.attestors, CertificateClock: input.certificateClock,
+		Deadline: time.Now().Add(wait), IsCancelled: isCancelled, IsObservation: true,
 	}) {
 		s.completeObservation(&gateway.Reply{RequestID: requestID})
 		return payment.Response{}, errOverloaded

@@ -28,7 +28,7 @@ func (s *Server) buildResponse(reply *gateway.Reply) payment.Response {
 		response.IsContested, response.IsBehindGap, response.IsForgotten = reply.IsContested, reply.IsBehindGap, reply.IsForgotten
 		return response
 	}
-	response.Attestations = payment.EncodeAttestations(reply.Attestations)
+	response.Attestations = reply.GetProof().Encode()
 	if response.Status.IsPaid() && reply.Settlement.State != ledger.RequestUnsettled {
 		response.Sequence = new(reply.Settlement.Sequence)
 	}

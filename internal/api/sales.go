@@ -23,14 +23,15 @@ const attestationTimeout = time.Second
 const maxCandidateCount = 4 * maxFinalMatches
 
 type saleInput struct {
-	Payee      string   `path:"payee" doc:"bech32m with the prefix vlt"`
-	Reference  string   `path:"reference" doc:"32 hex digits, not all zero"`
-	Amount     string   `query:"amount" required:"true" doc:"Minor units"`
-	Known      []string `query:"known" maxItems:"64" doc:"IDs of payments to leave out, separated by commas"`
-	Attestors  string   `query:"attestors" doc:"Validators to attest each payment, as in a submission"`
-	WaitMillis int64    `query:"wait_ms" minimum:"0" doc:"Hold the request until a payment is final or this time has passed"`
-	MinEpoch   uint64   `query:"min_epoch" doc:"Leave out the payments of earlier epochs"`
-	Limit      int      `query:"limit" minimum:"1" maximum:"16" default:"16" doc:"The most payments to return; the newest are chosen"`
+	Payee            string   `path:"payee" doc:"bech32m with the prefix vlt"`
+	Reference        string   `path:"reference" doc:"32 hex digits, not all zero"`
+	Amount           string   `query:"amount" required:"true" doc:"Minor units"`
+	Known            []string `query:"known" maxItems:"64" doc:"IDs of payments to leave out, separated by commas"`
+	Attestors        string   `query:"attestors" doc:"Validators to attest each payment, as in a submission"`
+	CertificateClock string   `query:"certificate_clock" doc:"As in a submission"`
+	WaitMillis       int64    `query:"wait_ms" minimum:"0" doc:"Hold the request until a payment is final or this time has passed"`
+	MinEpoch         uint64   `query:"min_epoch" doc:"Leave out the payments of earlier epochs"`
+	Limit            int      `query:"limit" minimum:"1" maximum:"16" default:"16" doc:"The most payments to return; the newest are chosen"`
 
 	HasOtherAmounts bool `query:"other_amounts" doc:"Also return the payments with this payee and reference and another amount"`
 }
@@ -40,14 +41,15 @@ type saleQuery struct {
 	server *Server
 	client httplimit.ClientIndex
 	// cancel ends the request, and isEnded then ends its observations.
-	cancel    func()
-	isEnded   *atomic.Bool
-	sale      sale
-	known     []payment.ID
-	attestors []uint16
-	deadline  time.Time
-	minEpoch  uint64
-	limit     int
+	cancel           func()
+	isEnded          *atomic.Bool
+	sale             sale
+	known            []payment.ID
+	attestors        []uint16
+	certificateClock time.Time
+	deadline         time.Time
+	minEpoch         uint64
+	limit            int
 
 	candidates []*saleCandidate
 	// These count the candidates that addMatches has observed as live and as final, and so bound the replies.
@@ -96,7 +98,8 @@ func (s *Server) parseSaleQuery(input *saleInput) (query *saleQuery, failure *pr
 	if query.attestors, err = payment.DecodeAttestors(input.Attestors, s.getAttestorLimit()); err != nil {
 		return nil, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
 	}
-	return query, nil
+	query.certificateClock, failure = parseCertificateClock(input.CertificateClock)
+	return query, failure
 }
 
 func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput[payment.SaleResponse], *problem) {
@@ -231,6 +234,6 @@ func (q *saleQuery) observeCandidate(candidate *saleCandidate) {
 func (q *saleQuery) handleReply(reply *gateway.Reply) {
 	candidate := q.candidates[slices.IndexFunc(q.candidates, func(candidate *saleCandidate) bool { return candidate.PaymentID == reply.Outcome.ID })]
 	if candidate.isObserving = false; reply.Outcome.Status == payment.StatusFinal && reply.Outcome.Epoch >= q.minEpoch {
-		candidate.Epoch, candidate.Attestations = reply.Outcome.Epoch, payment.EncodeAttestations(reply.Attestations)
+		candidate.Epoch, candidate.Attestations = reply.Outcome.Epoch, reply.GetProof().Encode()
 	}
 }

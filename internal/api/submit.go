@@ -34,11 +34,12 @@ var (
 )
 
 type submitInput struct {
-	signed        payment.Signed
-	void          *payment.Void // nil unless the route is voidPath; its target is signed
-	attestors     []uint16
-	waitMillis    int64
-	isLowPriority bool
+	signed           payment.Signed
+	void             *payment.Void // nil unless the route is voidPath; its target is signed
+	attestors        []uint16
+	certificateClock time.Time
+	waitMillis       int64
+	isLowPriority    bool
 	// isSaturated is a result: the gateway is at a limit that its processors have caused.
 	isSaturated bool
 }
@@ -87,7 +88,20 @@ func (s *Server) parseSubmission(request *http.Request, input *submitInput) *pro
 	if input.attestors, err = payment.DecodeAttestors(query.Get("attestors"), s.getAttestorLimit()); err != nil {
 		return newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
 	}
-	return nil
+	input.certificateClock, failure = parseCertificateClock(query.Get("certificate_clock"))
+	return failure
+}
+
+// parseCertificateClock returns the zero time for an absent parameter.
+func parseCertificateClock(text string) (time.Time, *problem) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	seconds, err := strconv.ParseUint(text, 10, 40)
+	if err != nil {
+		return time.Time{}, newProblem(http.StatusBadRequest, codeMalformed, "certificate_clock is %.32q, expected Unix seconds", text)
+	}
+	return time.Unix(int64(seconds), 0), nil
 }
 
 func readPayment(body io.Reader, input *submitInput) *problem {
@@ -148,7 +162,7 @@ func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymen
 		slot.ReleaseAmount()
 		return nil, failure
 	}
-	submission := gateway.Submission{Payment: &submitted, Void: input.void, Attestors: input.attestors, IsLowPriority: input.isLowPriority}
+	submission := gateway.Submission{Payment: &submitted, Void: input.void, Attestors: input.attestors, CertificateClock: input.certificateClock, IsLowPriority: input.isLowPriority}
 	reply, isQueued := s.awaitReply(ctx, submission, slot, s.limitWait(input.waitMillis))
 	if !isQueued {
 		return nil, errOverloaded

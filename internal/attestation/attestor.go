@@ -176,7 +176,7 @@ func (a *Attestor) handleEntryRequest(now time.Time, from protocol.ValidatorInde
 }
 
 func (a *Attestor) findPayment(location *EntryLocation) *lane.Payment {
-	return a.config.FindPayment(location.epoch, location.lane, location.height, location.index)
+	return a.config.FindPayment(location.Epoch, location.Lane, location.Height, location.Index)
 }
 
 // isPending reports whether the outcome of candidate needs more than a lookup.

@@ -28,17 +28,17 @@ func canNameEntries(validatorCount int) bool { return validatorCount <= MaxNamin
 
 // EntryLocation names an entry. After a fork, it can name different payments at different validators.
 type EntryLocation struct {
-	epoch               uint64
-	lane, height, index int
+	Epoch               uint64
+	Lane, Height, Index int
 }
 
 // GetEntryLocation returns the name of entry.
 func GetEntryLocation(entry *snow.Entry) EntryLocation {
-	return EntryLocation{epoch: entry.Epoch, lane: entry.Lane, height: entry.Height, index: entry.Index}
+	return EntryLocation{Epoch: entry.Epoch, Lane: entry.Lane, Height: entry.Height, Index: entry.Index}
 }
 
 func (l *EntryLocation) appendEncoding(message []byte) []byte {
-	for _, value := range [...]uint64{l.epoch, uint64(l.lane), uint64(l.height), uint64(l.index)} {
+	for _, value := range [...]uint64{l.Epoch, uint64(l.Lane), uint64(l.Height), uint64(l.Index)} {
 		message = wire.AppendUvarint(message, value)
 	}
 	return message
@@ -46,7 +46,7 @@ func (l *EntryLocation) appendEncoding(message []byte) []byte {
 
 func readEntryLocation(reader *wire.Reader) EntryLocation {
 	return EntryLocation{
-		epoch: reader.ReadUvarint(), lane: reader.ReadInt(math.MaxInt32), height: reader.ReadInt(math.MaxInt32), index: reader.ReadInt(math.MaxInt32),
+		Epoch: reader.ReadUvarint(), Lane: reader.ReadInt(math.MaxInt32), Height: reader.ReadInt(math.MaxInt32), Index: reader.ReadInt(math.MaxInt32),
 	}
 }
 

@@ -36,14 +36,14 @@ func (f *fixture) takeAttestedOutcomes(attestor *Attestor) (outcomes []payment.O
 func TestLongEntryRequestsAreSplit(t *testing.T) {
 	requests, actions := entryRequests{indexes: make([]uint16, 2)}, &protocol.Actions{}
 	for index := range 1000 {
-		requests.addEntry(actions, &EntryLocation{index: index}, []protocol.ValidatorIndex{1})
+		requests.addEntry(actions, &EntryLocation{Index: index}, []protocol.ValidatorIndex{1})
 	}
 	requests.sendRequests(actions)
 	count := 0
 	for _, message := range actions.SyncedMessages {
 		require.LessOrEqual(t, len(message.Payload), maxEntryRequestBytes)
 		for reader := wire.NewReader(message.Payload[1:]); reader.CountRemaining() > 0; count++ {
-			require.Equal(t, EntryLocation{index: count}, readEntryLocation(&reader))
+			require.Equal(t, EntryLocation{Index: count}, readEntryLocation(&reader))
 		}
 	}
 	require.Equal(t, 1000, count)
@@ -54,8 +54,8 @@ func TestAttestorAttestsItsOwnPaymentOfANamedEntry(t *testing.T) {
 	attestor, held, late := NewAttestor(f.config), f.CreatePayment(1), f.CreatePayment(2)
 	f.AddEntry(0, held, snow.Preferred)
 	attestor.HandleRequest(f.Now, 5, append(encodeEntryRequest(
-		EntryLocation{epoch: validatortest.OpenEpoch}, EntryLocation{epoch: validatortest.OpenEpoch, lane: 1},
-		EntryLocation{epoch: validatortest.OpenEpoch, index: 1}, EntryLocation{epoch: validatortest.OpenEpoch, lane: validatortest.LaneCount}, EntryLocation{epoch: 1 << 63},
+		EntryLocation{Epoch: validatortest.OpenEpoch}, EntryLocation{Epoch: validatortest.OpenEpoch, Lane: 1},
+		EntryLocation{Epoch: validatortest.OpenEpoch, Index: 1}, EntryLocation{Epoch: validatortest.OpenEpoch, Lane: validatortest.LaneCount}, EntryLocation{Epoch: 1 << 63},
 	), 0xff))
 	require.Empty(t, f.takeAttestedOutcomes(attestor))
 
@@ -73,7 +73,7 @@ func TestAttestorAttestsItsOwnPaymentOfANamedEntry(t *testing.T) {
 
 func TestNamedEntriesAreLimitedInEachPeriod(t *testing.T) {
 	f := newFixture(t)
-	attestor, request := NewAttestor(f.config), encodeEntryRequest(EntryLocation{epoch: validatortest.OpenEpoch})
+	attestor, request := NewAttestor(f.config), encodeEntryRequest(EntryLocation{Epoch: validatortest.OpenEpoch})
 	f.DecidePayment(0, f.CreatePayment(1))
 	for range 2 {
 		for _, gateway := range []protocol.ValidatorIndex{5, 6} {
@@ -90,9 +90,9 @@ func TestEntriesThatNeverArriveDoNotDisplaceThoseOfAnotherGateway(t *testing.T) 
 	f := newFixture(t)
 	attestor, late := NewAttestor(f.config), f.CreatePayment(1)
 	for range 2 * maxSharedEntries {
-		attestor.HandleRequest(f.Now, 5, encodeEntryRequest(EntryLocation{epoch: 1 << 40}))
+		attestor.HandleRequest(f.Now, 5, encodeEntryRequest(EntryLocation{Epoch: 1 << 40}))
 	}
-	attestor.HandleRequest(f.Now, 6, encodeEntryRequest(EntryLocation{epoch: validatortest.OpenEpoch}))
+	attestor.HandleRequest(f.Now, 6, encodeEntryRequest(EntryLocation{Epoch: validatortest.OpenEpoch}))
 	f.DecidePayment(0, late)
 	require.Equal(t, []payment.Outcome{{ID: late.ID, Status: payment.StatusFinal, Epoch: validatortest.OpenEpoch}}, f.takeAttestedOutcomes(attestor))
 }
@@ -102,10 +102,10 @@ func TestFloodOfNamedEntriesLeavesEachGatewayItsShare(t *testing.T) {
 	attestor, share := NewAttestor(f.config), maxEntriesPerPeriod/len(f.config.Members.Validators)
 	f.DecidePayment(0, f.CreatePayment(1))
 	for range 2 * maxEntriesPerPeriod {
-		attestor.HandleRequest(f.Now, 5, encodeEntryRequest(EntryLocation{epoch: 1 << 40}))
+		attestor.HandleRequest(f.Now, 5, encodeEntryRequest(EntryLocation{Epoch: 1 << 40}))
 	}
 	for range share {
-		attestor.HandleRequest(f.Now, 6, encodeEntryRequest(EntryLocation{epoch: validatortest.OpenEpoch}))
+		attestor.HandleRequest(f.Now, 6, encodeEntryRequest(EntryLocation{Epoch: validatortest.OpenEpoch}))
 	}
 	require.Equal(t, share, len(f.takeAttestedOutcomes(attestor)))
 }
@@ -115,7 +115,7 @@ func TestFaultyFifthOfALargeNetworkGetsFewAnswers(t *testing.T) {
 	f := newFixture(t)
 	config, members := f.config, *f.config.Members
 	members.Validators, config.Members = make([]membership.Validator, validatorCount), &members
-	attestor, request := NewAttestor(config), encodeEntryRequest(slices.Repeat([]EntryLocation{{epoch: validatortest.OpenEpoch}}, 100)...)
+	attestor, request := NewAttestor(config), encodeEntryRequest(slices.Repeat([]EntryLocation{{Epoch: validatortest.OpenEpoch}}, 100)...)
 	f.DecidePayment(0, f.CreatePayment(1))
 	for gateway := range protocol.ValidatorIndex(faultyCount) {
 		for range 200 {
@@ -134,7 +134,7 @@ func TestFaultyFifthOf2000ValidatorsGetsNoAnswerToNames(t *testing.T) {
 	f := newFixture(t)
 	config, members := f.config, *f.config.Members
 	members.Validators, config.Members = make([]membership.Validator, validatorCount), &members
-	attestor, request := NewAttestor(config), encodeEntryRequest(slices.Repeat([]EntryLocation{{epoch: validatortest.OpenEpoch}}, 100)...)
+	attestor, request := NewAttestor(config), encodeEntryRequest(slices.Repeat([]EntryLocation{{Epoch: validatortest.OpenEpoch}}, 100)...)
 	candidate := f.CreatePayment(1)
 	f.DecidePayment(0, candidate)
 	for gateway := range protocol.ValidatorIndex(faultyCount) {
@@ -155,7 +155,7 @@ func TestLargestNetworksAnswerNoNames(t *testing.T) {
 	attestor := NewAttestor(f.config)
 	f.config.Members.Validators = make([]membership.Validator, MaxNamingValidatorCount+1)
 	f.DecidePayment(0, f.CreatePayment(2))
-	attestor.HandleRequest(f.Now, 5, encodeEntryRequest(EntryLocation{epoch: validatortest.OpenEpoch}))
+	attestor.HandleRequest(f.Now, 5, encodeEntryRequest(EntryLocation{Epoch: validatortest.OpenEpoch}))
 	require.Empty(t, f.takeAttestedOutcomes(attestor))
 	attestor.HandleRequest(f.Now, 5, EncodeRequest(f.CreatePayment(2)))
 	require.Len(t, f.takeAttestedOutcomes(attestor), 1)

@@ -108,18 +108,10 @@ func (c *Collector) verifySources(included []receivedOutcome) bool {
 	return areAllValid
 }
 
-// strictKeyring is a protocol.Keyring with Ed25519 signatures, on some of which verifiers disagree.
-type strictKeyring interface {
-	VerifyStrictly(signatures ...protocol.SignedDigest) bool
-}
-
 // verifySignatures accepts only what every terminal accepts. A terminal gets no spare attestation, so one
 // that it rejects would void the answer.
 func (c *Collector) verifySignatures(signatures ...protocol.SignedDigest) bool {
-	if keyring, isStrict := c.config.Keyring.(strictKeyring); isStrict {
-		return keyring.VerifyStrictly(signatures...)
-	}
-	return c.config.Keyring.Verify(signatures...)
+	return protocol.VerifyStrictly(c.config.Keyring, signatures...)
 }
 
 // hashSources sets the tree and the signed digest of each source.

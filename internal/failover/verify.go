@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"time"
 
 	"voltra.dev/voltra/internal/merkle"
 	"voltra.dev/voltra/internal/params"
@@ -46,12 +48,24 @@ func (o *Order) GetAttestors() []protocol.ValidatorIndex {
 	return o.GetPrefix(namedCount)
 }
 
+// FormatProofQuery returns the parameters with which a request asks for a proof. With a certificateClock, that can be a batch certificate.
+func FormatProofQuery(attestors []protocol.ValidatorIndex, certificateClock time.Time) string {
+	query := "&attestors=" + payment.EncodeAttestors(attestors)
+	if !certificateClock.IsZero() {
+		query += "&certificate_clock=" + strconv.FormatInt(max(certificateClock.Unix(), 0), 10)
+	}
+	return query
+}
+
 // Verifier holds what a client knows about one configuration of a network.
 type Verifier struct {
 	NetworkID  payment.NetworkID
 	Keyring    protocol.Keyring
 	Thresholds []params.AttestationThreshold
-	Cache      *SignatureCache // optional; one per network
+	// ConfigurationHash and Committee are for batch certificates.
+	ConfigurationHash protocol.Hash
+	Committee         params.CommitteeRule
+	Cache             *SignatureCache // optional; one per network
 }
 
 // candidate is an attestation whose signature is unchecked.

@@ -306,6 +306,12 @@ func (t *Tracker) FindSpender(spend *lane.Payment) (Finalized, bool) {
 	return Finalized{}, false
 }
 
+// IsFinalIn reports whether the payment of an entry is final at that entry's coin, with the outcome that names epoch (R23).
+func (t *Tracker) IsFinalIn(epoch uint64, entry *lane.Payment) bool {
+	spender, isFinal := t.FindSpender(entry)
+	return isFinal && spender.Payment.ID == entry.ID && spender.Epoch == epoch
+}
+
 // Advance drops the closing epoch, whose checkpoint the ledger has just committed.
 func (t *Tracker) Advance() {
 	reused, closing := t.epochs[0], t.epochs[1]

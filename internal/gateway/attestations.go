@@ -28,9 +28,10 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 		g.addEarlyRequests(tracked)
 		return
 	}
+	isCertificateExpected := g.awaitCertificate(tracked)
 	for _, waiting := range tracked.requests {
 		switch attested := waiting.attested; {
-		case attested == nil:
+		case !waiting.needsAttestations(isCertificateExpected):
 		case tracked.hasOutcome():
 			g.collector.RequestAfterOutcome(now, attested, tracked.getSubject(), g.congestion.isActive(now))
 		case !attested.IsRequested():
@@ -66,7 +67,7 @@ func (g *Gateway) addEarlyRequests(tracked *trackedPayment) {
 		return
 	}
 	for _, waiting := range tracked.requests {
-		if attested := waiting.attested; attested != nil && !attested.IsRequested() {
+		if attested := waiting.attested; waiting.needsAttestations(!g.areRoundsStalled) && !attested.IsRequested() {
 			g.early = append(g.early, unaskedCollection{tracked, attested})
 		}
 	}

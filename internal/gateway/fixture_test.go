@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"voltra.dev/voltra/internal/certifier"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/payerchain"
 	"voltra.dev/voltra/internal/protocol"
@@ -37,6 +38,9 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) startGateway(config Config) {
+	config.Certifier = certifier.New(certifier.Config{
+		Members: config.Members, Keyring: config.Keyring, Actions: config.Actions, MaxMessageBytes: 1400, IsFinal: config.Tracker.IsFinalIn,
+	}, config.Ledger.GetHeader().Number)
 	f.Gateway = New(config, func(reply Reply) {
 		if reply.IsInterim {
 			f.interims = append(f.interims, reply)

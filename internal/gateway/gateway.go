@@ -9,6 +9,7 @@ import (
 
 	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/attestation"
+	"voltra.dev/voltra/internal/certifier"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
@@ -34,15 +35,16 @@ const (
 
 // Config holds the dependencies of a Gateway.
 type Config struct {
-	Members  *membership.Configuration
-	Self     protocol.ValidatorIndex
-	Keyring  protocol.Keyring
-	Actions  *protocol.Actions
-	Ledger   ledger.Ledger
-	Voter    *snow.Voter
-	Tracker  *finality.Tracker
-	Watcher  *finality.Watcher
-	Activity *payerchain.Activity
+	Members   *membership.Configuration
+	Self      protocol.ValidatorIndex
+	Keyring   protocol.Keyring
+	Actions   *protocol.Actions
+	Ledger    ledger.Ledger
+	Voter     *snow.Voter
+	Tracker   *finality.Tracker
+	Watcher   *finality.Watcher
+	Activity  *payerchain.Activity
+	Certifier *certifier.Certifier
 	// IsAccountCurrent reports whether the Tracker has every payment of an account that was final well before requestedAt.
 	IsAccountCurrent func(requestedAt time.Time, address payment.Address) bool
 }
@@ -50,7 +52,8 @@ type Config struct {
 // Gateway tracks the payments that terminals have submitted to this validator.
 type Gateway struct {
 	// outageStartedAt is zero without an outage.
-	outageStartedAt time.Time
+	outageStartedAt  time.Time
+	areRoundsStalled bool
 
 	unconfirmedVoids []unconfirmedVoid
 
@@ -147,7 +150,7 @@ func (g *Gateway) trackSubmission(now time.Time, submission Submission) {
 func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	interval := min(max(now.Sub(g.tickedAt), 0), maxTrackingTime)
 	elapsed := min(interval, time.Second)
-	g.tickCount, g.tickedAt = g.tickCount+1, now
+	g.tickCount, g.tickedAt, g.areRoundsStalled = g.tickCount+1, now, isStalled
 	g.router.addRetryBudget(retriesPerSecond * g.config.Members.CountRepresentedGateways() * elapsed.Seconds())
 	g.router.slowTickCount = max(g.router.slowTickCount-1, 0)
 	g.chains.ResetChains()
@@ -197,6 +200,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 		return tracked.state == stateDropped
 	})
 	g.sendFirstRequests(now)
+	g.config.Certifier.Tick()
 	g.collector.FinishMeasurements(now)
 	delays := g.congestion.recordTick(now, interval, g.config.Members, g.controller.delays, pendingCount, maxQueuedTime)
 	g.controller.AdjustLimit(elapsed, queuedCount, delays)

@@ -26,6 +26,10 @@ func (g *Gateway) observePayment(now time.Time, submission *Submission) {
 	g.addRequest(now, tracked, submission)
 	if tracked.hasOutcome() { // A late wait does not wait for a tick as well.
 		g.requestAttestations(now, tracked)
+		g.config.Certifier.SendRequests()
+		if tracked.ticket != nil && tracked.ticket.IsComplete() {
+			g.answerRequests(now, tracked)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/attestation"
+	"voltra.dev/voltra/internal/certifier"
 	"voltra.dev/voltra/internal/payerchain"
 	"voltra.dev/voltra/payment"
 )
@@ -14,6 +15,9 @@ type request struct {
 	id       uint64
 	deadline time.Time
 	attested *attestation.Collection // nil if the terminal requests no attestations, else &storage
+	// terminal is zero unless it accepts a batch certificate. It accepts the seed of seedEpoch, unless that is 0.
+	terminal  certifier.Terminal
+	seedEpoch uint64
 	// knowsRival and knowsGap mean that it has had that interim reply.
 	knowsRival, knowsGap      bool
 	isObservation, isFollowUp bool
@@ -39,6 +43,7 @@ func (g *Gateway) addRequest(now time.Time, tracked *trackedPayment, submission 
 	waiting.isCancelled = submission.IsCancelled
 	if len(submission.Attestors) > 0 {
 		waiting.storage, waiting.attested = attestation.NewCollection(submission.Attestors), &waiting.storage
+		waiting.terminal = certifier.Terminal{Attestors: submission.Attestors, Clock: submission.CertificateClock}
 	}
 	limit := maxRequestsPerPayment
 	if submission.IsObservation {
@@ -76,7 +81,7 @@ func (g *Gateway) answerRequest(now time.Time, tracked *trackedPayment, waiting 
 	if tracked.hasOutcome() {
 		reply.Outcome, reply.Settlement, reply.IsContested = tracked.outcome.Outcome, tracked.watch.Settlement, false
 		reply.IsForgotten, reply.IsNewOutcome = tracked.outcome.Status == payment.StatusPending, waiting.isOutcomeNew
-		if waiting.attested != nil && !reply.IsForgotten {
+		if reply.BatchCertificate = tracked.buildCertificate(waiting); reply.BatchCertificate == nil && waiting.attested != nil && !reply.IsForgotten {
 			reply.Attestations, reply.Outcome.Epoch = g.collector.CompleteCollection(waiting.attested, reply.Outcome)
 			isComplete = reply.Attestations != nil
 		}
@@ -84,7 +89,7 @@ func (g *Gateway) answerRequest(now time.Time, tracked *trackedPayment, waiting 
 		reply.IsAbandoned = g.isAbandoned(now, tracked) && !g.isInHistory(tracked.candidate)
 	}
 	if isComplete {
-		if waiting.attested != nil {
+		if reply.Attestations != nil {
 			g.collector.RecordCompletion(waiting.attested)
 		}
 		tracked.recordOutcomeTime(now)

@@ -13,7 +13,7 @@ type Stages struct {
 	Entry time.Duration
 	// Outcome ends when the payment is final at this validator.
 	Outcome time.Duration
-	// Attestations ends when the attestations meet a threshold. It applies only to a reply that has some.
+	// Attestations ends when the attestations or the batch certificate meet a threshold. It applies only to a reply that has either.
 	Attestations time.Duration
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/attestation"
+	"voltra.dev/voltra/internal/batchcert"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
@@ -20,6 +21,8 @@ type Submission struct {
 	Void *payment.Void
 	// Attestors are distinct validators in the terminal's order. Without any, the reply has no attestations.
 	Attestors []protocol.ValidatorIndex
+	// CertificateClock is zero, or the time at a terminal with Attestors that also accepts a batch certificate.
+	CertificateClock time.Time
 	// Deadline is when the reply is due even without an outcome. An admission check that is
 	// still open delays the reply by up to AdmissionTimeout.
 	Deadline time.Time
@@ -58,8 +61,15 @@ type Reply struct {
 	// IsAtLimit tells that payments which are not blocked fill that limit, so the decline says something about the next payment too.
 	IsAtLimit    bool
 	Attestations []payment.Attestation
+	// BatchCertificate is nil, or an encoded batchcert.Certificate that replaces Attestations.
+	BatchCertificate []byte
 	// Stages is set in the first complete reply about a final payment that this gateway forwarded and that had no rival.
 	Stages *Stages
+}
+
+// GetProof returns the evidence of r.Outcome, which can be empty.
+func (r *Reply) GetProof() batchcert.Proof {
+	return batchcert.Proof{Attestations: r.Attestations, Certificate: r.BatchCertificate}
 }
 
 // Decline is the code of a declined admission. It is not irrevocable (R6). DeclineOverloaded and DeclineNotReady say nothing

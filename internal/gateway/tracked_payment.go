@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/attestation"
+	"voltra.dev/voltra/internal/certifier"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/payerchain"
@@ -57,6 +58,8 @@ type trackedPayment struct {
 	times stageTimes
 	// outcome is valid in stateSettled.
 	outcome attestation.LocalOutcome
+	// ticket is nil unless a request waits for a batch certificate.
+	ticket *certifier.Ticket
 
 	// Most payments have one request. It is stored here, which saves its allocations and cache misses.
 	firstRequest   request

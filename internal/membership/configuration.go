@@ -63,6 +63,13 @@ func (c *Configuration) CountBudgetedValidators() int {
 	return max(len(c.Validators), c.ModelledValidatorCount)
 }
 
+// GetCommitteeRule returns the size and the threshold of the committees that sign batches (R23).
+func (c *Configuration) GetCommitteeRule() params.CommitteeRule {
+	rule := params.ComputeCommitteeRule(c.CountBudgetedValidators())
+	rule.ValidatorCount, rule.Size = len(c.Validators), min(rule.Size, len(c.Validators))
+	return rule
+}
+
 // CountRepresentedGateways returns how many gateways' payments one validator takes, and so their fixed budgets. It is 1 in a real network.
 func (c *Configuration) CountRepresentedGateways() float64 {
 	return max(1, float64(c.ModelledValidatorCount)/float64(max(1, len(c.Validators))))

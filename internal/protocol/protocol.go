@@ -59,6 +59,19 @@ type Keyring interface {
 	VerifyVRF(signer ValidatorIndex, input Hash, proof VRFProof) (output Hash, isValid bool)
 }
 
+// strictKeyring is a Keyring with Ed25519 signatures, on some of which verifiers disagree.
+type strictKeyring interface {
+	VerifyStrictly(signatures ...SignedDigest) bool
+}
+
+// VerifyStrictly is Keyring.Verify for signatures that go to terminals. It accepts only what WebCrypto accepts too.
+func VerifyStrictly(keyring Keyring, signatures ...SignedDigest) bool {
+	if strict, isStrict := keyring.(strictKeyring); isStrict {
+		return strict.VerifyStrictly(signatures...)
+	}
+	return keyring.Verify(signatures...)
+}
+
 // Cache shares the immutable results of pure computations between simulated validators.
 // A validator process uses a nil Cache.
 type Cache interface {

@@ -23,7 +23,7 @@ func (r *Replica) newFastPath(now time.Time, activity *payerchain.Activity) *fas
 	return fastpath.New(now, fastpath.Config{
 		Members: r.members, Self: config.Self, Keyring: config.Keyring, Cache: config.Cache, Ledger: config.Ledger, Actions: actions,
 		Egress: config.Egress, Random: r.random, MaxMessageBytes: config.MaxMessageBytes, Voter: r.voter, Leases: r.leases,
-		Batcher: payments, VoidBatcher: batcher.NewVoidBatcher(payments, r.voidGuard), Gateway: r.gateway, Attestor: r.attestor,
+		Batcher: payments, VoidBatcher: batcher.NewVoidBatcher(payments, r.voidGuard), Gateway: r.gateway, Attestor: outcomeSigners{r},
 	}, fastpath.Env{
 		GetTime:            r.getTime,
 		GetNextTickTime:    func() time.Time { return r.idle.regularTick },
@@ -43,9 +43,25 @@ func (r *Replica) newFastPath(now time.Time, activity *payerchain.Activity) *fas
 		BuildStatusHeader: r.buildStatusHeader,
 		OmitsStatuses:     r.recovery.OmitsStatuses,
 		OnStatus:          r.handleStatusHeader,
-		OnBatch:           func(batch *lane.Batch) { r.output.Batches = append(r.output.Batches, batch) },
-		DriveCheckpoint:   r.driveCheckpoint,
+		OnBatch: func(batch *lane.Batch) {
+			r.output.Batches = append(r.output.Batches, batch)
+			r.certifier.AddBatch(batch)
+		},
+		DriveCheckpoint: r.driveCheckpoint,
 	})
+}
+
+// outcomeSigners implements fastpath.Attestor.
+type outcomeSigners struct{ replica *Replica }
+
+func (s outcomeSigners) Tick(now time.Time) {
+	s.replica.certifier.SignBatches()
+	s.replica.attestor.Tick(now)
+}
+
+func (s outcomeSigners) SendOutcomes() {
+	s.replica.certifier.SignBatches()
+	s.replica.attestor.SendOutcomes()
 }
 
 func (r *Replica) getClosingEpoch() *fastpath.Epoch { return r.fastPath.GetEpochs()[0] }

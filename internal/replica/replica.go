@@ -13,6 +13,7 @@ import (
 	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/broadcast"
 	"voltra.dev/voltra/internal/catchup"
+	"voltra.dev/voltra/internal/certifier"
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/fastpath"
@@ -63,6 +64,7 @@ type Replica struct {
 	voidGuard   *finality.VoidGuard
 	gateway     *gateway.Gateway
 	attestor    *attestation.Attestor
+	certifier   *certifier.Certifier
 	spendProofs *attestation.SpendProofVerifier
 	broadcaster *broadcast.Broadcaster
 	coordinator *checkpoint.Coordinator
@@ -176,9 +178,12 @@ func (r *Replica) composePackages(now time.Time) {
 		LockBudgetBytes: checkpoint.ComputeBudget(members).LevelBytes,
 	}, r.header.Number)
 	r.reads = r.newReadMonitor(now)
+	r.certifier = certifier.New(certifier.Config{
+		Members: members, Self: config.Self, Keyring: config.Keyring, Actions: actions, MaxMessageBytes: config.MaxMessageBytes, IsFinal: r.tracker.IsFinalIn,
+	}, r.header.Number)
 	shared := gateway.Config{
-		Activity: &payerchain.Activity{},
-		Members:  members, Self: config.Self, Keyring: config.Keyring, Actions: actions, Ledger: config.Ledger,
+		Activity: &payerchain.Activity{}, Certifier: r.certifier,
+		Members: members, Self: config.Self, Keyring: config.Keyring, Actions: actions, Ledger: config.Ledger,
 		Voter: r.voter, Tracker: r.tracker, Watcher: r.watcher, IsAccountCurrent: r.IsAccountCurrent,
 	}
 	r.gateway = gateway.New(shared, func(reply gateway.Reply) { r.output.Replies = append(r.output.Replies, reply) })
@@ -254,6 +259,11 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 		}
 	case wire.KindAttestations:
 		r.gateway.HandleAttestations(now, from, message)
+	case wire.KindBatchStatement, wire.KindBatchCertificateRequest, wire.KindBatchSignatures:
+		if r.certifier.HandleMessage(now, from, message) {
+			r.fastPath.LogDecisions()
+			r.gateway.AnswerSettled(now)
+		}
 	case wire.KindProgressRequest:
 		r.handleProgressRequest(from, message)
 	case wire.KindProgress:

@@ -23,6 +23,9 @@ const (
 	KindReadPollReply
 	KindEchoRequest
 	KindEcho
+	KindBatchStatement
+	KindBatchCertificateRequest
+	KindBatchSignatures
 )
 
 // Messages that form one checkpoint. The epoch follows the kind, as a uvarint.

@@ -55,6 +55,9 @@ var kindSpecs = [256]KindSpec{
 	KindReadPollReply:           {"read_poll_reply", 1 << 10, CarrierDatagram, 0},
 	KindEchoRequest:             {"echo_request", 16, CarrierDatagram, 0},
 	KindEcho:                    {"echo", 16, CarrierDatagram, 0},
+	KindBatchStatement:          {"batch_statement", maxControlBytes, CarrierDatagram, 0},
+	KindBatchCertificateRequest: {"batch_certificate_request", maxControlBytes, CarrierDatagram, 0},
+	KindBatchSignatures:         {"batch_signatures", 8 << 10, CarrierDatagram, 0},
 
 	KindFirstCheckpoint + 0:  {"", maxBroadcastBytes, CarrierAny, 0},                         // report
 	KindFirstCheckpoint + 1:  {"", maxControlBytes, CarrierDatagram, 0},                      // vote

@@ -36,11 +36,11 @@ export function decodeAttestations(bytes: Bytes): Attestation[] {
   return attestations;
 }
 
-/** Decodes the base64 of a response, unless it exceeds the longest attestations of all attestors that a client names. */
-export function parseAttestations(text: string, validatorCount: number): Attestation[] {
+/** Decodes the base64 of a response, unless it exceeds the longest attestations of all attestors that a client names. Any batch certificate is shorter. */
+export function parseProof(text: string, validatorCount: number): Bytes {
   const maxLength = 4 * Math.ceil((chooseAttestorCounts(validatorCount)[1] * (HEADER_SIZE + 32 * MAX_PATH_LENGTH + SIGNATURE_SIZE)) / 3);
   if (text.length > maxLength) throw new RangeError(`attestations has ${text.length} characters, expected at most ${maxLength}`);
-  return decodeAttestations(decodeBase64(text));
+  return decodeBase64(text);
 }
 
 /** Returns the Merkle root that a path implies for leaf, or undefined if the path has the wrong length. */

@@ -1,10 +1,12 @@
 // Names a client's attestors in requests, and verifies their answers. client/attestors.go does the same.
-import { chooseAttestorCounts, drawOrder, encodeAttestors, parseAttestations } from "./attestation.js";
+import { chooseAttestorCounts, decodeAttestations, drawOrder, encodeAttestors, parseProof } from "./attestation.js";
+import { isBatchCertificate, verifyBatchCertificate } from "./batch_certificate.js";
 import type { Claim, Configuration } from "./configuration.js";
 import { TrustExpiredError } from "./errors.js";
 import type { JsonResponse } from "./http.js";
 import { ATTESTATION_PERIOD_DAYS } from "./network.js";
 import { type SaleStart, selectAttestations } from "./sale_start.js";
+import type { LinkMeter } from "./slow_link.js";
 import type { Updater } from "./updates.js";
 
 /** A random permutation of the validators of one configuration. */
@@ -27,13 +29,13 @@ const ORDER_LIFETIME_MILLIS = 3_600_000;
 export class Attestors {
   #order: Order | undefined;
 
-  constructor(private readonly updater: Updater, private readonly trustGateways: boolean, private readonly verifyLatestHeader: (signal: AbortSignal) => Promise<unknown>) {}
+  constructor(private readonly updater: Updater, private readonly link: LinkMeter, private readonly trustGateways: boolean, private readonly verifyLatestHeader: (signal: AbortSignal) => Promise<unknown>) {}
 
   /** Calls sendRequest with a suffix of the query string. If asksForProof, that names the attestors, and a change of the validators repeats the request. */
   async requestOutcomes(gateway: string, asksForProof: boolean, signal: AbortSignal, sendRequest: (parameter: string) => Promise<JsonResponse>): Promise<OutcomeResponse> {
     for (;;) {
       const order = this.#getOrder();
-      const parameter = asksForProof && !this.trustGateways ? `&attestors=${encodeAttestors(order.validators.slice(0, chooseAttestorCounts(order.validators.length)[1]))}` : "";
+      const parameter = asksForProof && !this.trustGateways ? this.#formatProofQuery(order) : "";
       const response = await sendRequest(parameter);
       await this.updater.followConfiguration(gateway, response, signal);
       if (!parameter || response.status >= 300 || this.#isCurrent(order)) return { ...response, order };
@@ -50,7 +52,16 @@ export class Attestors {
       if (!network.acceptsAttestations()) throw new TrustExpiredError(`no checkpoint of the last ${ATTESTATION_PERIOD_DAYS} days by the clock of this device confirms the validators`);
     }
     const { configuration, validators } = order;
-    return this.#isCurrent(order) && configuration.verifyAttestations(validators, claim, selectAttestations(start, claim.epoch, parseAttestations(text, validators.length)));
+    if (!this.#isCurrent(order)) return false;
+    const proof = parseProof(text, validators.length);
+    if (isBatchCertificate(proof)) return verifyBatchCertificate({ configuration, configurationHash: network.chain.latestHash, order: validators, clockMillis: Date.now() }, claim, proof);
+    return configuration.verifyAttestations(validators, claim, selectAttestations(start, claim.epoch, decodeAttestations(proof)));
+  }
+
+  /** On a slow link it asks for no batch certificate, because attestations are a quarter smaller. */
+  #formatProofQuery({ validators }: Order): string {
+    const attestors = `&attestors=${encodeAttestors(validators.slice(0, chooseAttestorCounts(validators.length)[1]))}`;
+    return this.link.isSlow() ? attestors : `${attestors}&certificate_clock=${Math.max(0, Math.floor(Date.now() / 1000))}`;
   }
 
   #isCurrent({ configuration }: Order): boolean {

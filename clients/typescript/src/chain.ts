@@ -21,6 +21,10 @@ export class Chain {
     this.latest = this.#buildConfiguration(steps);
   }
 
+  get latestHash(): string {
+    return encodeHex(this.hashes.at(-1)!);
+  }
+
   /** Throws a RangeError unless a quorum of the configuration of the next epoch has certified header. */
   async verifyHeader(header: Header, certificate: Bytes): Promise<void> {
     const { number } = header.checkpoint;
@@ -49,7 +53,7 @@ export class Chain {
     requireThat(5 * trustedCount > 2 * latest.validatorCount, `certificate has ${trustedCount} signers with a trusted key, expected over two fifths of ${latest.validatorCount}`);
     await checkCertificate(signers, header.checkpoint, certificate);
     const chain = await this.appendSteps(added);
-    requireThat(encodeHex(chain.hashes.at(-1)!) === header.pendingConfigurationRoot, `configuration ${chain.latest.number} has another hash than its header`);
+    requireThat(chain.latestHash === header.pendingConfigurationRoot, `configuration ${chain.latest.number} has another hash than its header`);
     return { chain, header };
   }
 

@@ -19,6 +19,12 @@ export interface Claim {
   epoch: number;
 }
 
+export interface SignedDigest {
+  validator: number;
+  digest: Bytes;
+  signature: Bytes;
+}
+
 const DOMAIN = encodeText("voltra/attestation/1");
 const STATUS_BYTES = { final: 1, refused: 2, duplicate: 3 };
 const MAX_CACHED_ROOT_COUNT = 8192;
@@ -98,11 +104,9 @@ export class Configuration {
     };
     // Each pass checks the fewest attestations that can suffice, and drops the invalid ones.
     for (;;) {
-      const counts = this.#thresholds
-        .filter(({ prefix_length, required_count }) => (candidates[required_count - 1]?.rank ?? Infinity) < prefix_length)
-        .map(({ required_count }) => required_count);
-      if (counts.length === 0) return false;
-      const required = candidates.slice(0, Math.min(...counts));
+      const requiredCount = this.countRequired(candidates.map(({ rank }) => rank));
+      if (requiredCount === undefined) return false;
+      const required = candidates.slice(0, requiredCount);
       await Promise.all(required.map(async (candidate) => {
         candidate.isValid ??= await this.#verifyAttestation(await getLeaf(candidate.attestation.epoch), candidate.attestation);
       }));
@@ -111,13 +115,23 @@ export class Configuration {
     }
   }
 
+  /** Returns the length of the shortest prefix of ranks that meets a threshold, if any does. ranks is strictly ascending. */
+  countRequired(ranks: readonly number[]): number | undefined {
+    const met = this.#thresholds.filter(({ prefix_length, required_count }) => (ranks[required_count - 1] ?? Infinity) < prefix_length);
+    return met.length === 0 ? undefined : Math.min(...met.map(({ required_count }) => required_count));
+  }
+
   /** Reports whether signatures, by validator index, are a quorum and all valid by ZIP-215, as in a certificate. */
   async verifyQuorum(digest: Bytes, signatures: ReadonlyMap<number, Bytes>): Promise<boolean> {
     if (!this.#quorum) throw new RangeError("genesis has no parameters.quorum");
-    const votes = [...signatures];
-    if (votes.length < this.#quorum || votes.some(([validator]) => !this.publicKeys[validator])) return false;
-    const results = await Promise.all(votes.map(([validator, signature]) => this.#verifyDigest(validator, digest, signature)));
-    for (const [index, [validator, signature]] of votes.entries()) {
+    return signatures.size >= this.#quorum && this.verifySignatures([...signatures].map(([validator, signature]) => ({ validator, digest, signature })));
+  }
+
+  /** Reports whether all signatures are valid by ZIP-215. */
+  async verifySignatures(signatures: readonly SignedDigest[]): Promise<boolean> {
+    if (signatures.some(({ validator }) => !this.publicKeys[validator])) return false;
+    const results = await Promise.all(signatures.map(({ validator, digest, signature }) => this.#verifyDigest(validator, digest, signature)));
+    for (const [index, { validator, digest, signature }] of signatures.entries()) {
       if (!results[index] && !(await verifyByZip215(this.publicKeys[validator]!, digest, signature))) return false;
     }
     return true;

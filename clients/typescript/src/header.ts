@@ -1,5 +1,5 @@
 // Snapshot headers, and the certificates that sign their roots. docs/formats has the bytes.
-import { type Bytes, computeHash, decodeBase64, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
+import { type Bytes, computeHash, decodeBase64, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
 import type { Configuration } from "./configuration.js";
 import type { Network } from "./network.js";
 import { Reader, requireThat } from "./reader.js";
@@ -76,10 +76,15 @@ export async function parseHeader(networkId: string, encoded: Bytes): Promise<He
   };
 }
 
+/** Returns what the commit votes sign that certify checkpoint. */
+export function computeVoteDigest(networkId: Bytes, { number, snapshotRoot }: Checkpoint, view: bigint, proposalHash: Bytes): Promise<Bytes> {
+  return computeHash(VOTE_DOMAIN, networkId, [COMMIT_PHASE], encodeUint64(BigInt(number + 1)), encodeUint64(view).subarray(4), decodeHex(snapshotRoot, 32, "snapshotRoot"), proposalHash);
+}
+
 /** Throws a RangeError unless a quorum of signers has certified checkpoint. */
 export async function checkCertificate(signers: Configuration, checkpoint: Checkpoint, certificate: ReturnType<typeof decodeCertificate>): Promise<void> {
   const { epoch, view, previousRoot, proposalHash, signatures } = certificate;
   requireThat(Number(epoch) === checkpoint.number + 1 && encodeHex(previousRoot) === checkpoint.snapshotRoot, "certificate is not for the header");
-  const digest = await computeHash(VOTE_DOMAIN, signers.networkId, [COMMIT_PHASE], encodeUint64(epoch), encodeUint64(view).subarray(4), previousRoot, proposalHash);
+  const digest = await computeVoteDigest(signers.networkId, checkpoint, view, proposalHash);
   requireThat(await signers.verifyQuorum(digest, signatures), "certificate lacks a quorum of valid signatures");
 }

@@ -16,8 +16,12 @@ export class LinkMeter {
 
   constructor(private readonly hasLargeProofs: () => boolean) {}
 
+  isSlow(): boolean {
+    return this.#slowBodyGateways.size >= 2;
+  }
+
   isFast(): boolean {
-    return this.#slowBodyGateways.size < 2 && performance.now() - this.#fastResponseMillis < FAST_LINK_LIFETIME_MILLIS;
+    return !this.isSlow() && performance.now() - this.#fastResponseMillis < FAST_LINK_LIFETIME_MILLIS;
   }
 
   allowsConcurrentProofs(): boolean {

@@ -29,7 +29,11 @@ func (l *Liar) Submit(now time.Time, submission gateway.Submission) {
 	case !l.isLying() || (behavior == 3 && l.random.IntN(intermittentStallDivisor) > 0):
 		l.Replica.Submit(now, submission)
 	case behavior == 1:
-		l.pending.Replies = append(l.pending.Replies, l.forgeOutcome(reply, submission.Attestors))
+		reply = l.forgeOutcome(reply, submission.Attestors)
+		if reply.Outcome.Status == payment.StatusFinal && !submission.CertificateClock.IsZero() && !l.members.Parameters.IsSampleComplete() {
+			reply.Attestations, reply.BatchCertificate = nil, l.forgeCertificate(&reply.Outcome, submission.Attestors)
+		}
+		l.pending.Replies = append(l.pending.Replies, reply)
 	case behavior == 2:
 		reply.Decline = gateway.DeclineInsufficientFunds
 		l.pending.Replies = append(l.pending.Replies, reply)

@@ -210,6 +210,11 @@ func (l *Liar) rewriteMessages(messages []protocol.Message) []protocol.Message {
 		case kind == wire.KindAttestations:
 			l.forgeAttestations(message)
 			return true
+		case kind == wire.KindBatchStatement:
+			l.forgeStatement(message)
+			return true
+		case kind == wire.KindBatchSignatures:
+			return l.tamperWithSignatures(message)
 		case kind == wire.KindShard:
 			return l.tamperWithShard(message)
 		case kind == wire.KindSampleShard:

@@ -24,7 +24,7 @@ const (
 var (
 	labPackages = regexp.MustCompile(`^(cmd/voltra-lab|internal/lab)(/|$)`)
 	// ioFreePackages run unchanged in the simulator.
-	ioFreePackages = regexp.MustCompile(`^internal/(replica|fastpath|reads|catchup|networktime|recovery|gateway|admission|attestation|batcher|payerchain|receipt|checkpoint|agreement|finality|snow|broadcast|ledger|governance|membership|lane|accounting|failover|egress|peerbudget|peerhealth|retrybudget|protocol|params|wire)$`)
+	ioFreePackages = regexp.MustCompile(`^internal/(replica|fastpath|reads|catchup|networktime|recovery|gateway|admission|attestation|certifier|batchcert|batcher|payerchain|receipt|checkpoint|agreement|finality|snow|broadcast|ledger|governance|membership|lane|accounting|failover|egress|peerbudget|peerhealth|retrybudget|protocol|params|wire)$`)
 	// computationPackages are the other packages of the module that ioFreePackages may import.
 	computationPackages = regexp.MustCompile(`^(payment|internal/(genesis|edverify|hashindex|merkle|sha256batch))$`)
 	ioImports           = regexp.MustCompile(`^(os|net|syscall|log|io/fs|io/ioutil|context|crypto/rand)(/|$)`)

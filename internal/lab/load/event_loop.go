@@ -18,11 +18,13 @@ import (
 	"time"
 
 	"voltra.dev/voltra/client"
+	"voltra.dev/voltra/internal/batchcert"
 	"voltra.dev/voltra/internal/failover"
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/lab/history"
 	"voltra.dev/voltra/internal/lab/multiplex"
 	"voltra.dev/voltra/internal/lab/workload"
+	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/payment"
 )
 
@@ -75,7 +77,7 @@ type loopRequest struct {
 // startEventLoops returns loops whose sales end early if ctx does. The caller must call stop once all sales have ended.
 func (g *generator) startEventLoops(ctx context.Context) (loops []*eventLoop, stop func()) {
 	verifier := &failover.Verifier{
-		NetworkID: g.Genesis.NetworkID, Keyring: keyring.New([32]byte{}, g.Genesis.GetPublicKeys()),
+		NetworkID: g.Genesis.NetworkID, Keyring: keyring.New([32]byte{}, g.Genesis.GetPublicKeys()), Committee: params.ComputeCommitteeRule(len(g.Genesis.Validators)),
 		Thresholds: g.Genesis.SelectThresholds(), Cache: failover.NewSignatureCache(len(g.Genesis.Validators)),
 	}
 	responses := make(chan *loopRequest, maxQueuedResponses)
@@ -184,7 +186,7 @@ func (s *loopSale) sendRequest(request failover.Request) {
 	sent := &loopRequest{Request: request, sale: s}
 	sent.exchange = &multiplex.Exchange{
 		Method: http.MethodPost, Host: strings.TrimPrefix(gatewayURL, "http://"), ContentType: "application/json", Body: s.signed.AppendJSON(nil),
-		Path:  "/v1/payments?" + request.FormatQuery() + "&attestors=" + payment.EncodeAttestors(request.Attestors),
+		Path:  "/v1/payments?" + request.FormatQuery() + failover.FormatProofQuery(request.Attestors, time.Now()),
 		OnEnd: func() { l.responses <- sent },
 	}
 	s.requests = append(s.requests, sent)
@@ -227,8 +229,8 @@ func (r *loopRequest) verifyOutcome() {
 		return
 	}
 	outcome := payment.Outcome{ID: r.sale.id, Status: response.Status, Epoch: response.Epoch}
-	attestations, err := payment.DecodeAttestations(response.Attestations)
-	if r.err = cmp.Or(err, failover.VerifyAttestations(r.sale.loop.verifier, r.sale.attempt.GetOrder(), outcome, attestations)); r.err != nil {
+	proof, err := batchcert.DecodeProof(response.Attestations)
+	if r.err = cmp.Or(err, failover.VerifyProof(r.sale.loop.verifier, r.sale.attempt.GetOrder(), time.Now(), outcome, proof)); r.err != nil {
 		r.answer.Kind = failover.AnswerUnproven
 	} else if r.answer.Kind, r.epoch = failover.AnswerVerified, outcome.Epoch; outcome.Status == payment.StatusRefused {
 		r.err = &client.RefusedError{PaymentID: outcome.ID, Reason: response.Reason}

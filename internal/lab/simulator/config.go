@@ -39,6 +39,8 @@ type Config struct {
 	HasSilentCollector bool
 	// TrustsGateways makes terminals accept the answer of an honest gateway without attestations.
 	TrustsGateways bool
+	// UsesAttestationsOnly makes terminals accept no batch certificate, as those of earlier releases.
+	UsesAttestationsOnly bool
 	// ReadPercent of the valid payments follow a read of the payer's account.
 	ReadPercent float64
 	// SyncDuration is the mean time of an fsync. One in a hundred takes ten times as long.

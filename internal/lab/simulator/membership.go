@@ -188,13 +188,19 @@ func (s *simulation) newKeyring(members *membership.Configuration, self membersh
 	return hashKeyring{self: protocol.ValidatorIndex(members.FindIndex(self)), seeds: seeds}
 }
 
+func newVerifier(members *membership.Configuration, keyring protocol.Keyring) failover.Verifier {
+	return failover.Verifier{
+		NetworkID: members.NetworkID, Keyring: keyring, Thresholds: members.SelectThresholds(), ConfigurationHash: members.Hash, Committee: members.GetCommitteeRule(),
+	}
+}
+
 func (s *shard) newTerminal(number int, members *membership.Configuration, random *rand.Rand) *terminal {
 	created := &terminal{shard: s, random: random, members: members, verifier: &s.verifier}
 	for _, index := range scenario.ChooseGateways(s.plan.Seed, number, len(members.Validators), len(s.plan.Links.Sites)) {
 		created.gateways = append(created.gateways, members.Validators[index].PeerID)
 	}
 	if members.Number > 0 {
-		created.verifier = &failover.Verifier{NetworkID: members.NetworkID, Keyring: s.newKeyring(members, 0), Thresholds: members.SelectThresholds()}
+		created.verifier = new(newVerifier(members, s.newKeyring(members, 0)))
 	}
 	created.policy = failover.NewTerminal(failover.Config{GatewayCount: len(created.gateways), ValidatorCount: len(members.Validators), Random: random})
 	s.terminals[number] = created

@@ -1,7 +1,9 @@
 package simulator
 
 import (
+	"encoding/base64"
 	"fmt"
+	"time"
 
 	"voltra.dev/voltra/internal/failover"
 	"voltra.dev/voltra/internal/gateway"
@@ -22,7 +24,7 @@ func (v *validator) receiveRequest(request *terminalRequest) {
 		now := v.getClock()
 		running.machine.Submit(now, gateway.Submission{
 			RequestID: running.lastRequestID, Payment: request.sale.payment, Attestors: request.Attestors, Deadline: now.Add(request.Wait),
-			Void: request.sale.void, IsLowPriority: request.IsLowPriority,
+			CertificateClock: v.shard.getCertificateClock(), Void: request.sale.void, IsLowPriority: request.IsLowPriority,
 		})
 	}
 }
@@ -56,7 +58,7 @@ func (v *validator) sendReply(reply gateway.Reply) {
 		retryAfter = v.process.unwrapped.GetStatus().Admission.RetryAfter
 	}
 	members := v.process.ledger.GetGovernance().Current
-	v.sendToTerminal(request.sale, len(reply.Attestations), func() {
+	v.sendToTerminal(request.sale, countProofBytes(&reply), func() {
 		request.handleReply(reply, retryAfter)
 		request.sale.followConfiguration(members)
 	})
@@ -66,10 +68,22 @@ func (v *validator) failRequest(request *terminalRequest, kind failover.AnswerKi
 	v.sendToTerminal(request.sale, 0, func() { request.handleAnswer(failover.Answer{Kind: kind}) })
 }
 
-func (v *validator) sendToTerminal(target *sale, attestationCount int, call func()) {
+// getCertificateClock returns the value of gateway.Submission.CertificateClock. The clocks of terminals are right.
+func (s *shard) getCertificateClock() time.Time {
+	if s.config.UsesAttestationsOnly {
+		return time.Time{}
+	}
+	return s.getTime()
+}
+
+func countProofBytes(reply *gateway.Reply) int {
+	return len(reply.Attestations)*attestationBytes + base64.StdEncoding.EncodedLen(len(reply.BatchCertificate))
+}
+
+func (v *validator) sendToTerminal(target *sale, proofBytes int, call func()) {
 	delay := roundToSteps(v.shard.plan.Links.DrawTerminalDelay(v.random))
 	if v.machine != nil && target.isAttested {
-		queueDelay, _ := v.machine.enqueuePacket(getStreamSize(terminalReplyBytes + attestationCount*attestationBytes))
+		queueDelay, _ := v.machine.enqueuePacket(getStreamSize(terminalReplyBytes + proofBytes))
 		delay += queueDelay
 	}
 	v.shard.sendEvent(target.terminal.shard, delay, event{call: call})

@@ -198,7 +198,7 @@ func (r *terminalRequest) isProven(reply *gateway.Reply) bool {
 	if !r.sale.isAttested || owner.shard.config.TrustsGateways {
 		return !owner.shard.validators[owner.gateways[r.Gateway]].isByzantine
 	}
-	return failover.VerifyAttestations(owner.verifier, r.sale.attempt.GetOrder(), reply.Outcome, reply.Attestations) == nil
+	return failover.VerifyProof(owner.verifier, r.sale.attempt.GetOrder(), owner.shard.getTime(), reply.Outcome, reply.GetProof()) == nil
 }
 
 func (r *terminalRequest) handleAnswer(answer failover.Answer) {

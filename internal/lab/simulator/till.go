@@ -145,7 +145,7 @@ func (r *tillRequest) handleProof(reply gateway.Reply) {
 	}
 	wait, owner := r.wait, r.wait.sale.terminal
 	outcome := payment.Outcome{ID: wait.sale.payment.ID, Status: payment.StatusFinal, Epoch: reply.Outcome.Epoch}
-	if wait.isEnded || failover.VerifyAttestations(&owner.shard.verifier, wait.order, outcome, reply.Attestations) != nil {
+	if wait.isEnded || failover.VerifyProof(&owner.shard.verifier, wait.order, owner.shard.getTime(), outcome, reply.GetProof()) != nil {
 		return
 	}
 	others := slices.DeleteFunc(owner.till.gateways, func(index protocol.ValidatorIndex) bool { return index == r.gateway })
@@ -238,6 +238,7 @@ func (v *validator) serveTillRequest(request *tillRequest) {
 	now := v.getClock()
 	running.machine.Submit(now, gateway.Submission{
 		RequestID: running.lastRequestID, Payment: target.payment, Attestors: request.attestors, Deadline: now.Add(v.shard.plan.Timeout), IsObservation: true,
+		CertificateClock: v.shard.getCertificateClock(),
 	})
 }
 
@@ -246,7 +247,7 @@ func (v *validator) sendTillReply(reply gateway.Reply) bool {
 	request := v.process.tills.byRequestID[reply.RequestID]
 	if request != nil && !reply.IsInterim {
 		delete(v.process.tills.byRequestID, reply.RequestID)
-		v.sendToTerminal(request.wait.sale, len(reply.Attestations), func() { request.handleProof(reply) })
+		v.sendToTerminal(request.wait.sale, countProofBytes(&reply), func() { request.handleProof(reply) })
 	}
 	return request != nil
 }

@@ -23,11 +23,11 @@ export function decodeAttestations(bytes) {
     }
     return attestations;
 }
-export function parseAttestations(text, validatorCount) {
+export function parseProof(text, validatorCount) {
     const maxLength = 4 * Math.ceil((chooseAttestorCounts(validatorCount)[1] * (HEADER_SIZE + 32 * MAX_PATH_LENGTH + SIGNATURE_SIZE)) / 3);
     if (text.length > maxLength)
         throw new RangeError(`attestations has ${text.length} characters, expected at most ${maxLength}`);
-    return decodeAttestations(decodeBase64(text));
+    return decodeBase64(text);
 }
 export async function computeRoot(leaf, { leafIndex, leafCount, path }) {
     if (leafIndex >= leafCount)

@@ -20,6 +20,9 @@ export class Chain {
         this.hashes = hashes;
         this.latest = this.#buildConfiguration(steps);
     }
+    get latestHash() {
+        return encodeHex(this.hashes.at(-1));
+    }
     async verifyHeader(header, certificate) {
         const { number } = header.checkpoint;
         const steps = this.steps.filter(({ firstEpoch }) => firstEpoch <= number + 1);
@@ -45,7 +48,7 @@ export class Chain {
         requireThat(5 * trustedCount > 2 * latest.validatorCount, `certificate has ${trustedCount} signers with a trusted key, expected over two fifths of ${latest.validatorCount}`);
         await checkCertificate(signers, header.checkpoint, certificate);
         const chain = await this.appendSteps(added);
-        requireThat(encodeHex(chain.hashes.at(-1)) === header.pendingConfigurationRoot, `configuration ${chain.latest.number} has another hash than its header`);
+        requireThat(chain.latestHash === header.pendingConfigurationRoot, `configuration ${chain.latest.number} has another hash than its header`);
         return { chain, header };
     }
     async appendSteps(added) {

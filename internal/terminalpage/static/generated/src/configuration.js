@@ -76,12 +76,10 @@ export class Configuration {
             return leaves.get(epoch);
         };
         for (;;) {
-            const counts = this.#thresholds
-                .filter(({ prefix_length, required_count }) => (candidates[required_count - 1]?.rank ?? Infinity) < prefix_length)
-                .map(({ required_count }) => required_count);
-            if (counts.length === 0)
+            const requiredCount = this.countRequired(candidates.map(({ rank }) => rank));
+            if (requiredCount === undefined)
                 return false;
-            const required = candidates.slice(0, Math.min(...counts));
+            const required = candidates.slice(0, requiredCount);
             await Promise.all(required.map(async (candidate) => {
                 candidate.isValid ??= await this.#verifyAttestation(await getLeaf(candidate.attestation.epoch), candidate.attestation);
             }));
@@ -90,14 +88,20 @@ export class Configuration {
             candidates = candidates.filter(({ isValid }) => isValid !== false);
         }
     }
+    countRequired(ranks) {
+        const met = this.#thresholds.filter(({ prefix_length, required_count }) => (ranks[required_count - 1] ?? Infinity) < prefix_length);
+        return met.length === 0 ? undefined : Math.min(...met.map(({ required_count }) => required_count));
+    }
     async verifyQuorum(digest, signatures) {
         if (!this.#quorum)
             throw new RangeError("genesis has no parameters.quorum");
-        const votes = [...signatures];
-        if (votes.length < this.#quorum || votes.some(([validator]) => !this.publicKeys[validator]))
+        return signatures.size >= this.#quorum && this.verifySignatures([...signatures].map(([validator, signature]) => ({ validator, digest, signature })));
+    }
+    async verifySignatures(signatures) {
+        if (signatures.some(({ validator }) => !this.publicKeys[validator]))
             return false;
-        const results = await Promise.all(votes.map(([validator, signature]) => this.#verifyDigest(validator, digest, signature)));
-        for (const [index, [validator, signature]] of votes.entries()) {
+        const results = await Promise.all(signatures.map(({ validator, digest, signature }) => this.#verifyDigest(validator, digest, signature)));
+        for (const [index, { validator, digest, signature }] of signatures.entries()) {
             if (!results[index] && !(await verifyByZip215(this.publicKeys[validator], digest, signature)))
                 return false;
         }

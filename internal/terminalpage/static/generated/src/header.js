@@ -1,4 +1,4 @@
-import { computeHash, decodeBase64, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
+import { computeHash, decodeBase64, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
 import { Reader, requireThat } from "./reader.js";
 export const ZERO_HASH = new Uint8Array(32);
 const SNAPSHOT_DOMAIN = encodeText("voltra/snapshot/1");
@@ -45,9 +45,12 @@ export async function parseHeader(networkId, encoded) {
         pendingConfigurationRoot: getVersion2Hash(VERSION_2_OFFSETS.pendingConfigurationRoot),
     };
 }
+export function computeVoteDigest(networkId, { number, snapshotRoot }, view, proposalHash) {
+    return computeHash(VOTE_DOMAIN, networkId, [COMMIT_PHASE], encodeUint64(BigInt(number + 1)), encodeUint64(view).subarray(4), decodeHex(snapshotRoot, 32, "snapshotRoot"), proposalHash);
+}
 export async function checkCertificate(signers, checkpoint, certificate) {
     const { epoch, view, previousRoot, proposalHash, signatures } = certificate;
     requireThat(Number(epoch) === checkpoint.number + 1 && encodeHex(previousRoot) === checkpoint.snapshotRoot, "certificate is not for the header");
-    const digest = await computeHash(VOTE_DOMAIN, signers.networkId, [COMMIT_PHASE], encodeUint64(epoch), encodeUint64(view).subarray(4), previousRoot, proposalHash);
+    const digest = await computeVoteDigest(signers.networkId, checkpoint, view, proposalHash);
     requireThat(await signers.verifyQuorum(digest, signatures), "certificate lacks a quorum of valid signatures");
 }

@@ -11,8 +11,11 @@ export class LinkMeter {
     constructor(hasLargeProofs) {
         this.hasLargeProofs = hasLargeProofs;
     }
+    isSlow() {
+        return this.#slowBodyGateways.size >= 2;
+    }
     isFast() {
-        return this.#slowBodyGateways.size < 2 && performance.now() - this.#fastResponseMillis < FAST_LINK_LIFETIME_MILLIS;
+        return !this.isSlow() && performance.now() - this.#fastResponseMillis < FAST_LINK_LIFETIME_MILLIS;
     }
     allowsConcurrentProofs() {
         return !this.hasLargeProofs() || this.isFast();

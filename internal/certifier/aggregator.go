@@ -1,0 +1,174 @@
+package certifier
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"voltra.dev/voltra/internal/batchcert"
+	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/peerbudget"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+)
+
+const (
+	aggregatorDomain = "voltra/aggregator/1"
+	// Each aggregator of a lane costs a datagram from each signer, and serves about validatorsPerAggregator gateways.
+	validatorsPerAggregator                = 125
+	minAggregatorCount, maxAggregatorCount = 4, 16
+	// rotationEpochs is the time between two changes of an aggregator. Gateways need much less to learn which ones answer.
+	rotationEpochs = 64
+	// answersPerSecond is about twice what an aggregator sends at 15,000 payments/s with a till for each.
+	answersPerSecond = 1200
+	// maxWaitingIndexes bounds the entries of one batch for which one gateway waits. Its other entries are covered
+	// unless a statement excludes them.
+	maxWaitingIndexes = 4 * maxRequestIndexes
+)
+
+func countAggregators(validatorCount int) int {
+	return min(max(validatorCount/validatorsPerAggregator, minAggregatorCount), maxAggregatorCount)
+}
+
+// ListAggregators returns the aggregators of a lane, by slot. They are distinct, because each slot has its own residue class.
+func ListAggregators(members *membership.Configuration, epoch uint64, laneIndex uint8) []protocol.ValidatorIndex {
+	validatorCount := uint64(len(members.Validators))
+	aggregators := make([]protocol.ValidatorIndex, countAggregators(len(members.Validators)))
+	slotCount := uint64(len(aggregators))
+	for slot := range slotCount {
+		term := (epoch/rotationEpochs + slot) / slotCount
+		draw := protocol.ComputeDigest(aggregatorDomain, members.NetworkID, binary.BigEndian.AppendUint64([]byte{laneIndex, byte(slot)}, term))
+		aggregators[slot] = protocol.ValidatorIndex(binary.BigEndian.Uint64(draw[:])%(validatorCount/slotCount)*slotCount + slot)
+	}
+	return aggregators
+}
+
+// getAnswerLimits reserves enough for each gateway that the faulty ones, with all of the shared part, exclude no ordinary gateway.
+func getAnswerLimits(validatorCount int) peerbudget.Limits {
+	return peerbudget.Limits{Reserved: max(4, 4*answersPerSecond/validatorCount), Shared: answersPerSecond, Period: time.Second}
+}
+
+// aggregation holds the statements and the open requests of one batch.
+type aggregation struct {
+	tally
+	waiting []waitingRequest
+}
+
+type waitingRequest struct {
+	request
+	gateway protocol.ValidatorIndex
+}
+
+func (l *laneState) getAggregation(subject batchcert.Subject) *aggregation {
+	if l.aggregations[subject] == nil {
+		l.aggregations[subject] = &aggregation{}
+	}
+	return l.aggregations[subject]
+}
+
+func (c *Certifier) handleStatement(now time.Time, from protocol.ValidatorIndex, state *laneState, subject batchcert.Subject, group batchcert.Group) {
+	signature := group.Signatures[0]
+	if state.committee[signature.Position] != from || !slices.Contains(state.aggregators, c.config.Self) {
+		return
+	}
+	if state.aggregations[subject] == nil {
+		if int(state.createdCounts[signature.Position]) >= c.config.Members.MaxEpochBatches {
+			return
+		}
+		state.createdCounts[signature.Position]++
+	}
+	if batch := state.getAggregation(subject); batch.isNewer(signature.Position, group.Excluded) {
+		batch.addStatement(signedStatement{Signature: signature, excluded: group.Excluded, digest: subject.ComputeDigest(c.config.Members.NetworkID, group.Excluded)})
+		c.answerRequests(now, state, &subject, batch, 0)
+	}
+}
+
+func (c *Certifier) handleRequest(now time.Time, from protocol.ValidatorIndex, state *laneState, subject batchcert.Subject, reader *wire.Reader) {
+	received := readRequest(reader)
+	c.answers.Renew(now)
+	if reader.Finish() != nil || len(received.indexes) == 0 || !slices.Contains(state.aggregators, c.config.Self) || !c.answers.Acquire(from, 1) {
+		return
+	}
+	batch := state.getAggregation(subject)
+	if offset := slices.IndexFunc(batch.waiting, func(waiting waitingRequest) bool { return waiting.gateway == from }); offset >= 0 {
+		earlier := batch.waiting[offset]
+		batch.waiting = slices.Delete(batch.waiting, offset, offset+1)
+		for index := range received.held {
+			received.held[index] &= earlier.held[index]
+		}
+		received.indexes = append(received.indexes, earlier.indexes[:min(len(earlier.indexes), maxWaitingIndexes-len(received.indexes))]...)
+	}
+	batch.waiting = append(batch.waiting, waitingRequest{request: received, gateway: from})
+	c.answerRequests(now, state, &subject, batch, len(batch.waiting)-1)
+}
+
+// answerRequests sends the signatures for the covered entries of the requests from firstOffset on.
+// Requests for the same signatures, as nearly all are, share their messages.
+func (c *Certifier) answerRequests(now time.Time, state *laneState, subject *batchcert.Subject, batch *aggregation, firstOffset int) {
+	isCovered := func(index uint16) bool { return batch.countSigners(index) >= c.rule.Threshold }
+	hasCovered := func(waiting waitingRequest) bool { return slices.ContainsFunc(waiting.indexes, isCovered) }
+	if len(batch.statements) < c.rule.Threshold || !slices.ContainsFunc(batch.waiting[firstOffset:], hasCovered) {
+		return
+	}
+	c.verifyStatements(state, batch)
+	c.answers.Renew(now)
+	var selections []positionSet
+	var recipients [][]protocol.ValidatorIndex
+	for offset := range batch.waiting[firstOffset:] {
+		waiting := &batch.waiting[firstOffset+offset]
+		selected := batch.selectAnswer(&waiting.request, c.rule.Threshold)
+		if selected == (positionSet{}) {
+			continue
+		}
+		if len(waiting.indexes) > 0 && !c.answers.Acquire(waiting.gateway, 1) { // The remaining entries need another answer.
+			waiting.indexes = nil
+		}
+		if !slices.Contains(selections, selected) {
+			selections, recipients = append(selections, selected), append(recipients, nil)
+		}
+		index := slices.Index(selections, selected)
+		recipients[index] = append(recipients[index], waiting.gateway)
+	}
+	batch.waiting = slices.DeleteFunc(batch.waiting, func(waiting waitingRequest) bool { return len(waiting.indexes) == 0 })
+	for index := range selections {
+		for _, message := range encodeAnswers(state.lane, subject, batch.listGroups(&selections[index]), c.config.MaxMessageBytes) {
+			c.config.Actions.Send(message, recipients[index]...)
+		}
+	}
+}
+
+// selectAnswer removes the covered entries from open, and returns their signers that the gateway lacks.
+func (a *aggregation) selectAnswer(open *request, threshold int) (selected positionSet) {
+	hasOrdinary := false
+	open.indexes = slices.DeleteFunc(open.indexes, func(index uint16) bool {
+		if a.countSigners(index) < threshold {
+			return false
+		}
+		// The entries that no statement excludes have the same signers.
+		if isOrdinary := a.excludedCounts[index] == 0; !isOrdinary || !hasOrdinary {
+			a.selectSigners(&selected, index, threshold)
+			hasOrdinary = hasOrdinary || isOrdinary
+		}
+		return true
+	})
+	for index := range selected {
+		selected[index] &^= open.held[index]
+	}
+	return selected
+}
+
+// verifyStatements leaves only valid statements, so that a gateway can blame the aggregator for an invalid one.
+func (c *Certifier) verifyStatements(state *laneState, batch *aggregation) {
+	var unverified []protocol.SignedDigest
+	for offset := range batch.statements {
+		if statement := &batch.statements[offset]; !statement.isVerified {
+			unverified, statement.isVerified = append(unverified, statement.getSignedDigest(state.committee)), true
+		}
+	}
+	if len(unverified) > 0 && !protocol.VerifyStrictly(c.config.Keyring, unverified...) {
+		for _, signed := range unverified {
+			c.hasForged[signed.Signer] = c.hasForged[signed.Signer] || !protocol.VerifyStrictly(c.config.Keyring, signed)
+		}
+		batch.removeStatements(func(statement *signedStatement) bool { return c.hasForged[state.committee[statement.Position]] })
+	}
+}
