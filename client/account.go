@@ -28,6 +28,7 @@ type Account struct {
 	Gateway           string `json:"gateway"`
 
 	hasCurrentCheckpoint bool
+	index                uint32 // only if IsVerified
 }
 
 // GetAccount returns the proven balance and next sequence number of an account. One gateway suffices. If that claims
@@ -110,12 +111,12 @@ func (c *Client) verifyAccountProof(ctx context.Context, gateway string, address
 	} else if len(response.Proof) == 0 {
 		return account, missingAccountRank, nil
 	}
-	proven, _, err := ledger.VerifyAccountProof(header, &address, response.Proof)
+	proven, index, err := ledger.VerifyAccountProof(header, &address, response.Proof)
 	if err != nil {
 		return Account{}, 0, fmt.Errorf("%w: %w", ErrUnproven, err)
 	}
 	account.Account, account.IsVerified, account.Checkpoint = payment.Account(proven), true, receipt.DescribeCheckpoint(header)
-	account.hasCurrentCheckpoint = rank == conclusiveRank
+	account.hasCurrentCheckpoint, account.index = rank == conclusiveRank, index
 	return account, rank, c.certifyHeader(ctx, gateway, header)
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -21,8 +22,9 @@ var ErrTrustExpired = trust.ErrExpired
 // Network is the trust anchor of a client: the validators of one genesis, and their certified changes, which a Client adds by itself.
 // It is safe for concurrent use. Clients that share it also share those changes and its cache of verified signatures.
 type Network struct {
-	state       atomic.Pointer[networkState]
-	updateMutex sync.Mutex
+	state           atomic.Pointer[networkState]
+	updateMutex     sync.Mutex
+	minFirstDeposit uint64
 }
 
 // networkState is immutable. verifier is that of the latest configuration.
@@ -46,7 +48,7 @@ func newNetwork(g *genesis.Genesis, err error) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n, chain := &Network{}, trust.NewChain(g)
+	n, chain := &Network{minFirstDeposit: g.MinFirstDeposit}, trust.NewChain(g)
 	n.state.Store(&networkState{trust.NewAnchor(chain, time.Now()), newVerifier(chain)})
 	return n, nil
 }
@@ -125,3 +127,22 @@ func CreateKeyFile(path string) (seed [32]byte, err error) { return keyfile.Crea
 
 // LoadKeyFile returns the seed at path. It refuses a file that other users can access.
 func LoadKeyFile(path string) (seed [32]byte, err error) { return keyfile.Load(path) }
+
+// CreateReplacementKey is CreateKeyFile for a key that Wallet.ReplaceKey makes the signer of account. The file names that account.
+func CreateReplacementKey(path string, account payment.Address) (*payment.Key, error) {
+	seed, err := keyfile.CreateForAccount(path, account)
+	if err != nil {
+		return nil, err
+	}
+	return payment.NewKey(seed).WithAccount(account), nil
+}
+
+// LoadKey returns the key in a file from CreateKeyFile or CreateReplacementKey. It refuses a file that other users can access.
+func LoadKey(path string) (*payment.Key, error) {
+	seed, account, err := keyfile.LoadWithAccount(path)
+	if err != nil {
+		return nil, err
+	}
+	key := payment.NewKey(seed)
+	return key.WithAccount(cmp.Or(account, key.GetAddress())), nil
+}

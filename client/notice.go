@@ -23,7 +23,7 @@ const codeEarlierPending = "earlier_payment_pending"
 type Decline struct {
 	PaymentID payment.ID
 	// Code is earlier_payment_pending, or one after which the client asks the network to refuse the payment:
-	// insufficient_funds, deposit_too_small or amount_too_large.
+	// insufficient_funds, deposit_too_small or amount_too_large. A payment of a reserve reports every decline.
 	Code   string
 	Detail string
 }

@@ -35,6 +35,8 @@ func (s *submission) runRequest(request failover.Request, hasDeclined bool) {
 	void := s.void
 	if s.subject != "" {
 		result = s.observeOutcome(ctx, request)
+	} else if s.signed.IsOfReserve() && void == nil {
+		result, hasDeclined = s.postReservePayment(ctx, request), false
 	} else if void == nil && !hasDeclined {
 		result = s.postBody(ctx, request, "/v1/payments?", s.signed.AppendJSON(nil))
 		hasDeclined = s.recordDecline(ctx, request.Gateway, result.err)
@@ -134,7 +136,7 @@ func (s *submission) postOnce(ctx context.Context, request failover.Request, tar
 // recordDecline reports whether err is a decline that a void is to follow. It first waits for Config.OnDeclined.
 func (s *submission) recordDecline(ctx context.Context, gateway int, err error) bool {
 	failure, hasStatus := errors.AsType[*statusError](err)
-	if !hasStatus || failure.Status != http.StatusUnprocessableEntity || !isVoidable(failure.Code) {
+	if !hasStatus || failure.Status != http.StatusUnprocessableEntity || !isVoidable(failure.Code) && !s.signed.IsOfReserve() {
 		return false
 	}
 	s.client.mutex.Lock()

@@ -198,7 +198,7 @@ func (s *submission) getError() error {
 		return nil
 	case isVerified:
 		refusal := &RefusedError{PaymentID: s.id, Reason: s.result.Reason}
-		if s.result.Reason == payment.ReasonExpired {
+		if s.result.Reason == payment.ReasonExpired && (s.decline == nil || !s.signed.IsOfReserve()) {
 			refusal.clockSuffix = s.client.checks.describeClock()
 		} else if s.decline != nil {
 			refusal.Code = s.decline.Code

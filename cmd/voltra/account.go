@@ -12,8 +12,8 @@ import (
 )
 
 func newAccountCommand() *cobra.Command {
-	command := &cobra.Command{Use: "account", Short: "Read accounts"}
-	command.AddCommand(newAccountBalanceCommand())
+	command := &cobra.Command{Use: "account", Short: "Read accounts, and replace their keys"}
+	command.AddCommand(newAccountBalanceCommand(), newSetRecoveryKeyCommand(), newRotateKeyCommand())
 	return command
 }
 

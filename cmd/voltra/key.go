@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyfile"
@@ -33,7 +34,7 @@ func newKeyCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printAddress(command, arguments[0], seed)
+			return printAddress(command, arguments[0], payment.NewKey(seed))
 		},
 	}
 	command.Flags().Uint64Var(&testWalletIndex, "test-wallet", 0, "write the publicly known key of this funded devnet wallet instead of a random key")
@@ -46,16 +47,19 @@ func newKeyShowCommand() *cobra.Command {
 		Short: "Print the address of a key",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			seed, err := keyfile.Load(arguments[0])
+			key, err := client.LoadKey(arguments[0])
 			if err != nil {
 				return err
 			}
-			return printAddress(command, arguments[0], seed)
+			return printAddress(command, arguments[0], key)
 		},
 	}
 }
 
-func printAddress(command *cobra.Command, path string, seed [32]byte) error {
-	address := payment.NewKey(seed).GetAddress().String()
-	return cli.Print(command, map[string]string{"address": address, "path": path}, address)
+func printAddress(command *cobra.Command, path string, key *payment.Key) error {
+	fields := map[string]string{"address": key.GetAddress().String(), "path": path}
+	if key.GetPublicKey() != key.GetAddress() {
+		fields["public_key"] = key.GetPublicKey().String()
+	}
+	return cli.Print(command, fields, fields["address"])
 }

@@ -50,11 +50,11 @@ func newPaymentCancelCommand() *cobra.Command {
 
 func (s clientSession) cancelPayment(signed *payment.Signed, expected client.Sale, keyPath, secretPath string) (client.Result, error) {
 	if keyPath != "" {
-		seed, err := client.LoadKeyFile(keyPath)
+		key, err := client.LoadKey(keyPath)
 		if err != nil {
 			return client.Result{}, err
 		}
-		return s.CancelWithKey(s.ctx, signed, payment.NewKey(seed), expected)
+		return s.CancelWithKey(s.ctx, signed, key, expected)
 	}
 	secret, request, err := readSecretFile(secretPath)
 	if err != nil {

@@ -31,6 +31,8 @@ func TestRetailCommands(t *testing.T) {
 		{"tip", checkTip},
 		{"printed code with an open amount", checkReusableRequest},
 		{"list of payments", checkPaymentList},
+		{"offline fares", checkOfflineFares},
+		{"key replacement", checkKeyReplacement},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(newPayerFixture(t, network, walletIndex)) })
 	}

@@ -47,7 +47,7 @@ func (f *walletFlags) runWallet(command *cobra.Command, run func(clientSession, 
 		return cli.NewUsageError("--key is required")
 	}
 	return f.runSession(command, func(session clientSession) error {
-		seed, err := client.LoadKeyFile(f.keyPath)
+		key, err := client.LoadKey(f.keyPath)
 		if err != nil {
 			return err
 		}
@@ -61,7 +61,7 @@ func (f *walletFlags) runWallet(command *cobra.Command, run func(clientSession, 
 			return fmt.Errorf("%w: %w", errWalletFile, err)
 		}
 		wallet, err := client.OpenWallet(client.WalletConfig{
-			Client: session.Client, Key: payment.NewKey(seed), KeepSigned: f.keepSigned,
+			Client: session.Client, Key: key, KeepSigned: f.keepSigned,
 			Path: path, ConfirmUnpaid: func(payment.Request) bool { return f.isConfirmedUnpaid },
 			ConfirmSubmitted: func([]payment.Signed) bool { return f.isConfirmedSubmitted },
 			OnSettle: func(settlement client.Settlement) {

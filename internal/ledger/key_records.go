@@ -30,12 +30,9 @@ type recordSubject struct {
 	recordType payment.KeyRecordType
 }
 
-// addAccount takes the created accounts in the order of their indexes.
-func (x *keyRecordIndex) addAccount(key *payment.Address, index uint32) {
+// addRecord takes the records in the order of their indexes.
+func (x *keyRecordIndex) addRecord(key *payment.Address, index uint32) {
 	recordType, account := key.ParseKeyRecord()
-	if recordType == 0 {
-		return
-	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.latest == nil {
@@ -80,10 +77,21 @@ func (x *keyRecordIndex) copyFrom(source *keyRecordIndex) {
 	}
 }
 
-// indexKeyRecords adds the accounts of header from firstIndex on. Their keys must be appended.
-func (s *State) indexKeyRecords(header *Header, firstIndex uint32) {
-	for index := max(firstIndex, header.KeyRecordStart); header.IsVersion2() && index < header.AccountCount; index++ {
-		s.keyRecords.addAccount(new(s.GetKey(index)), index)
+// listKeyRecords returns the indexes of the key records among keys, which are accounts of header from firstIndex on.
+func listKeyRecords(header *Header, firstIndex uint32, keys [][32]byte) (indexes []uint32) {
+	for offset := range keys {
+		index := firstIndex + uint32(offset)
+		if recordType, _ := (*payment.Address)(&keys[offset]).ParseKeyRecord(); recordType != 0 && header.IsVersion2() && index >= header.KeyRecordStart {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// indexKeyRecords adds a result of listKeyRecords. Its keys must be appended.
+func (s *State) indexKeyRecords(indexes []uint32) {
+	for _, index := range indexes {
+		s.keyRecords.addRecord(new(s.GetKey(index)), index)
 	}
 }
 

@@ -26,6 +26,8 @@ type chunkProgress struct {
 	mutex      sync.Mutex
 	isVerified bool
 	supply     uint64
+	// keyRecords holds the indexes of the key records in a chunk of keys.
+	keyRecords []uint32
 }
 
 // NewRestorer checks a manifest as DecodeManifest does, and allocates no account storage yet.
@@ -74,6 +76,8 @@ func (r *Restorer) AddMappedChunk(index int, encoded []byte, mapping *KeyMapping
 	} else if first, end, holdsKeys := r.getChunkRange(index); holdsKeys {
 		if len(encoded) != 32*(end-first) || !s.created.restoreChunk(first/keysPerChunk, encoded, r.chunkHashes[index], mapping) {
 			err = newChunkMismatchError(index)
+		} else {
+			progress.keyRecords = listKeyRecords(r.header, r.openingCount+uint32(first), castSlice[[32]byte](encoded))
 		}
 	} else {
 		progress.supply, err = r.decodeChunk(index, encoded, &s.accounts, index)
@@ -106,7 +110,9 @@ func (r *Restorer) Finish() (*State, error) {
 	s.accounts.setChunkHashes(r.getAccountHashes())
 	s.created.finishRestore(int(r.header.AccountCount-r.openingCount), r.RunTasks)
 	s.settled.finishRestore()
-	s.indexKeyRecords(r.header, r.openingCount)
+	for index := range r.chunks {
+		s.indexKeyRecords(r.chunks[index].keyRecords)
+	}
 	if err := s.restoreGovernance(r.header.NetworkID, r.governanceChunks); err != nil {
 		return nil, err
 	}

@@ -179,7 +179,7 @@ func (s *State) Prepare(input Input) *Transition {
 		header.TimeFloorMillis = max(input.TimeFloorMillis, header.PreviousTimeFloorMillis)
 		header.KeyRecordStart = computeKeyRecordStart(previous, header)
 	}
-	s.indexKeyRecords(header, previous.AccountCount)
+	s.indexKeyRecords(listKeyRecords(header, previous.AccountCount, castSlice[[32]byte](result.createdKeys)))
 	governed := s.prepareGovernance(header, input.Governance)
 
 	transition := &Transition{Header: header, Applied: result.applied}

@@ -1,0 +1,184 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"voltra.dev/voltra/internal/inputfile"
+	"voltra.dev/voltra/payment"
+)
+
+// DefaultCaptureMargin is the default of FareReaderConfig.CaptureMargin.
+const DefaultCaptureMargin = 48 * time.Hour
+
+// ErrVoucherRejected matches every error of FareReader.AcceptVoucher that is about the voucher.
+var ErrVoucherRejected = errors.New("the voucher is rejected")
+
+// FareType tells a depot when to capture a Fare.
+type FareType string
+
+// Types of fares.
+const (
+	// FareSingle is captured at once.
+	FareSingle FareType = "single"
+	// FareHold is a tap-in. It waits for a FareCompletion of the same voucher.
+	FareHold FareType = "hold"
+	// FareCompletion is a tap-out, and has the amount to capture for a FareHold.
+	FareCompletion FareType = "completion"
+)
+
+// Fare is a voucher that a reader has accepted. It is not a payment: only its capture becomes final.
+type Fare struct {
+	Type    FareType                `json:"type"`
+	Amount  uint64                  `json:"amount,string"`
+	Voucher payment.EndorsedVoucher `json:"voucher"`
+}
+
+// FareReaderConfig configures a FareReader.
+type FareReaderConfig struct {
+	NetworkID payment.NetworkID
+	Operator  payment.Address
+	// EndorsementKeys holds the public keys whose endorsements count. The default is Operator.
+	EndorsementKeys []payment.Address
+	// Path is the log of the accepted fares, which goes to the depot. Start a new one after each upload.
+	Path string
+	// Limit is the most that one log accepts of one reserve, in minor units. It bounds what a dishonest owner can cost at this reader.
+	Limit uint64
+	// CaptureMargin is the time that a voucher must have left, for its upload and capture.
+	CaptureMargin time.Duration
+	// Denied holds the addresses of the reserves that have caused a loss.
+	Denied map[payment.Address]bool
+}
+
+// FareReader verifies vouchers without a connection, and logs those that it accepts. It is safe for concurrent use.
+type FareReader struct {
+	config FareReaderConfig
+	log    *lineFile
+
+	mutex             sync.Mutex // guards the following fields
+	numbers           map[voucherNumber]bool
+	reserveTotals     map[payment.Reserve]uint64
+	endorsementTotals map[payment.Signature]uint64
+}
+
+// voucherNumber is what the ledger captures once.
+type voucherNumber struct {
+	reserve   payment.Reserve
+	number    uint16
+	expiresAt uint64
+}
+
+func getVoucherNumber(voucher *payment.Voucher) voucherNumber {
+	return voucherNumber{voucher.Reserve, voucher.Number, voucher.ExpiresAt}
+}
+
+// OpenFareReader locks the log, creating it if necessary.
+func OpenFareReader(config FareReaderConfig) (*FareReader, error) {
+	if config.Path == "" || config.Limit == 0 || config.CaptureMargin < 0 {
+		return nil, errors.New("client: FareReaderConfig needs Path, a Limit of at least 1, and a CaptureMargin of at least 0")
+	}
+	if config.CaptureMargin = cmp.Or(config.CaptureMargin, DefaultCaptureMargin); len(config.EndorsementKeys) == 0 {
+		config.EndorsementKeys = []payment.Address{config.Operator}
+	}
+	log, fares, err := openLineFile[Fare](config.Path)
+	if err != nil {
+		return nil, err
+	}
+	r := &FareReader{config: config, log: log, numbers: map[voucherNumber]bool{}, reserveTotals: map[payment.Reserve]uint64{}, endorsementTotals: map[payment.Signature]uint64{}}
+	for index := range fares {
+		r.countFare(&fares[index])
+	}
+	return r, nil
+}
+
+// Close unlocks the log.
+func (r *FareReader) Close() error { return r.log.closeFile() }
+
+// AcceptVoucher verifies fare, and returns nil once it is in the log. reference is that of the request which this reader has
+// shown for the tap. It must be new and random, or a copy of the voucher would pass too. A FareCompletion ignores it.
+//
+// An accepted voucher is not final. It shows that the reserve was funded, and not that it still is.
+func (r *FareReader) AcceptVoucher(fare Fare, reference payment.Reference) error {
+	if err := r.checkVoucher(&fare, reference); err != nil {
+		return fmt.Errorf("%w: %w", ErrVoucherRejected, err)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err := r.checkExposure(&fare); err != nil {
+		return fmt.Errorf("%w: %w", ErrVoucherRejected, err)
+	}
+	if err := r.log.appendValue(&fare); err != nil {
+		return err
+	}
+	r.countFare(&fare)
+	return nil
+}
+
+// validateFare checks what a depot needs of a fare, apart from the signatures.
+func (f *Fare) validateFare(operator payment.Address) error {
+	switch voucher := &f.Voucher.Voucher; {
+	case f.Type != FareSingle && f.Type != FareHold && f.Type != FareCompletion:
+		return fmt.Errorf("type is %.32q, expected %q, %q or %q", f.Type, FareSingle, FareHold, FareCompletion)
+	case voucher.Operator != operator:
+		return fmt.Errorf("its operator is %s, expected %s", voucher.Operator, operator)
+	case f.Amount == 0 || f.Amount > voucher.Amount:
+		return fmt.Errorf("it covers 0.01 to %s, and the fare is %s", payment.FormatAmount(voucher.Amount), payment.FormatAmount(f.Amount))
+	}
+	return nil
+}
+
+func (r *FareReader) checkVoucher(fare *Fare, reference payment.Reference) error {
+	if err := fare.validateFare(r.config.Operator); err != nil {
+		return err
+	}
+	switch voucher := &fare.Voucher.Voucher; {
+	case !slices.Contains(r.config.EndorsementKeys, fare.Voucher.Endorsement.Key):
+		return fmt.Errorf("its endorsement is by the unknown key %s", fare.Voucher.Endorsement.Key)
+	case fare.Type == FareCompletion:
+	case reference == payment.Reference{} || voucher.Reference != reference:
+		return fmt.Errorf("its reference is %s, expected the non-zero %s of this tap", voucher.Reference, reference)
+	case int64(voucher.ExpiresAt) < time.Now().Add(r.config.CaptureMargin).Unix():
+		return fmt.Errorf("it expires at %s, which leaves less than %v for its capture", payment.FormatTime(voucher.ExpiresAt), r.config.CaptureMargin)
+	case r.config.Denied[voucher.ComputeAddress()]:
+		return fmt.Errorf("its reserve %s is denied", voucher.ComputeAddress())
+	}
+	return fare.Voucher.Verify(r.config.NetworkID)
+}
+
+// checkExposure requires the mutex.
+func (r *FareReader) checkExposure(fare *Fare) error {
+	voucher, endorsement := &fare.Voucher.Voucher, &fare.Voucher.Endorsement
+	exceeds := func(total, limit uint64) bool { return fare.Amount > limit-min(total, limit) }
+	switch {
+	case fare.Type == FareCompletion:
+	case r.numbers[getVoucherNumber(voucher)]:
+		return fmt.Errorf("this reader has accepted number %d of the reserve before", voucher.Number)
+	case exceeds(r.endorsementTotals[endorsement.Signature], endorsement.Amount):
+		return fmt.Errorf("the fares at this reader would exceed the endorsed %s", payment.FormatAmount(endorsement.Amount))
+	case exceeds(r.reserveTotals[voucher.Reserve], r.config.Limit):
+		return fmt.Errorf("the fares of the reserve would exceed this reader's limit of %s", payment.FormatAmount(r.config.Limit))
+	}
+	return nil
+}
+
+func (r *FareReader) countFare(fare *Fare) {
+	if voucher := &fare.Voucher.Voucher; fare.Type != FareCompletion {
+		r.numbers[getVoucherNumber(voucher)] = true
+		r.reserveTotals[voucher.Reserve] += fare.Amount
+		r.endorsementTotals[fare.Voucher.Endorsement.Signature] += fare.Amount
+	}
+}
+
+// ReadFares returns the fares in the log of a FareReader.
+func ReadFares(path string) ([]Fare, error) {
+	content, err := inputfile.ReadText(path, maxLineFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	fares, _, err := decodeLines[Fare](path, content)
+	return fares, err
+}
