@@ -15,7 +15,7 @@ import (
 
 const rangedVectorsPath = "../testdata/ranged_vectors.json"
 
-var updateVectors = flag.Bool("update", false, "rewrite "+rangedVectorsPath)
+var updateVectors = flag.Bool("update", false, "rewrite the vectors in testdata")
 
 func newRangedFields() Payment {
 	return Payment{

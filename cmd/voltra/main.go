@@ -24,7 +24,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newParamsCommand())
 	root.AddCommand(newGenesisCommand())
 	root.AddCommand(newKeyCommand(), newAccountCommand(), newPaymentCommand(), newReceiptCommand(), newWalletCommand(), newRefundServiceCommand())
-	root.AddCommand(newKeyCommand(), newAccountCommand(), newPaymentCommand(), newReceiptCommand(), newWalletCommand())
 	root.AddCommand(newReserveCommand())
 	root.AddCommand(newCheckpointCommand(), newStatementCommand(), newArchiveCommand())
 	root.AddCommand(newVersionCommand())

@@ -52,8 +52,11 @@ func (f *accessFlags) loadAccess(network *client.Network, address payment.Addres
 		return access, cli.NewUsageError("one of --key and --grant is required, because an archive shows an account only to its holder")
 	}
 	if f.keyPath != "" {
-		seed, err := client.LoadKeyFile(f.keyPath)
-		return network.NewReadAccess(payment.NewKey(seed).WithAccount(address)), err
+		key, err := client.LoadKey(f.keyPath)
+		if err != nil {
+			return access, err
+		}
+		return network.NewReadAccess(key.WithAccount(address)), nil
 	}
 	text, err := f.readGrant()
 	if err != nil {
@@ -86,12 +89,12 @@ func newStatementGrantCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			seed, err := client.LoadKeyFile(keyPath)
+			key, err := client.LoadKey(keyPath)
 			if err != nil {
 				return err
 			}
 			expiresAt := time.Now().AddDate(0, 0, dayCount).UTC().Truncate(time.Second)
-			if err := atomicfile.Create(outputPath, 0o600, []byte(network.CreateReadGrant(payment.NewKey(seed).WithAccount(address), expiresAt)+"\n")); err != nil {
+			if err := atomicfile.Create(outputPath, 0o600, []byte(network.CreateReadGrant(key.WithAccount(address), expiresAt)+"\n")); err != nil {
 				return err
 			}
 			return cli.Print(command, map[string]any{"address": address, "expires_at": expiresAt},

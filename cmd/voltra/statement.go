@@ -124,14 +124,14 @@ func (o *statementOptions) loadCredential(network payment.NetworkID, address pay
 		}
 		return grant.NewCredential(), checkGrantAddress(grant.Address, address)
 	case o.keyPath != "":
-		seed, err := client.LoadKeyFile(o.keyPath)
+		key, err := client.LoadKey(o.keyPath)
 		if err != nil {
 			return nil, err
 		}
-		if owner := payment.NewKey(seed).GetAddress(); owner != address {
+		if owner := key.GetAddress(); owner != address {
 			return nil, cli.NewUsageError("--key is the key of %s, expected that of ADDRESS %s", owner, address)
 		}
-		return statement.NewAccountCredential(network, address, seed), nil
+		return statement.NewAccountCredential(network, address, key.GetSeed()), nil
 	case tokenPath != "" && len(o.gateways) > 1:
 		return nil, cli.NewUsageError("--token-file needs a single --gateway, so that no other operator receives the token")
 	case tokenPath == "" && o.devnetDirectory == "":

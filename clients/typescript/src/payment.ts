@@ -37,6 +37,8 @@ export type FieldsToSign = Sale & { expiresAt: number; lastEpoch?: number; seque
 export interface SignedPayment extends Payment {
   /** 128 hex digits. */
   signature: string;
+  /** The key that has signed, if it has replaced that of the payer. Only validators know whether it has. */
+  signer?: string;
 }
 
 const DOMAIN = encodeText("voltra/payment/1");
@@ -103,20 +105,20 @@ export async function computeRivalId(networkId: string, refused: Payment, rival:
 
 /** Checks the payer's signature as a validator does. It takes milliseconds. */
 export async function hasValidSignature(networkId: string, signed: SignedPayment): Promise<boolean> {
-  return verifyByZip215(decodeAddress(signed.payer), await computeHash(encodePayment(networkId, signed)), decodeHex(signed.signature, 64, "signature"));
+  return verifyByZip215(decodeAddress(signed.signer ?? signed.payer), await computeHash(encodePayment(networkId, signed)), decodeHex(signed.signature, 64, "signature"));
 }
 
 /** Returns the JSON that the HTTP API accepts. */
 export function formatPayment(signed: SignedPayment): string {
   encodeFields(signed);
-  const { payer, payee, amount, expiresAt, reference, signature } = signed;
-  return JSON.stringify({ payer, ...formatSequenceFields(signed), payee, amount: `${amount}`, expires_at: formatTime(expiresAt), reference, signature });
+  const { payer, payee, amount, expiresAt, reference, signature, signer } = signed;
+  return JSON.stringify({ payer, ...formatSequenceFields(signed), payee, amount: `${amount}`, expires_at: formatTime(expiresAt), reference, signature, signer });
 }
 
 /** Parses the JSON of a signed payment. It does not check the signature. */
 export function parsePayment(json: string): SignedPayment {
   const { payment_id: _, ...fields } = JSON.parse(json) ?? {};
-  const names = [...FIELD_NAMES, ...("kind" in fields ? RANGED_FIELD_NAMES.filter((name) => name !== "replaces" || name in fields) : ["sequence"])];
+  const names = [...FIELD_NAMES, ...("kind" in fields ? RANGED_FIELD_NAMES.filter((name) => name !== "replaces" || name in fields) : ["sequence"]), ...("signer" in fields ? ["signer"] : [])];
   const unknown = Object.keys(fields).find((name) => !names.includes(name));
   if (unknown !== undefined) throw new RangeError(`${JSON.stringify(unknown)} is an unknown field`);
   const missing = names.find((name) => typeof fields[name] !== "string");
@@ -130,6 +132,8 @@ export function parsePayment(json: string): SignedPayment {
     reference: fields.reference.toLowerCase(),
     signature: encodeHex(decodeHex(fields.signature, 64, "signature")),
   };
+  if (signed.ranged?.kind) throw new RangeError(`kind is "${signed.ranged.kind}", and this SDK submits no payment of a reserve`);
+  if ("signer" in fields) signed.signer = encodeAddress(decodeAddress(fields.signer));
   encodeFields(signed);
   return signed;
 }
@@ -165,7 +169,8 @@ export interface Signer {
 export class Key {
   readonly #signMessage: Signer["signMessage"];
 
-  private constructor(signMessage: Signer["signMessage"], readonly address: string) {
+  /** publicKey has the form of an address. It differs from address only after withAccount. */
+  private constructor(signMessage: Signer["signMessage"], readonly publicKey: string, readonly address = publicKey) {
     this.#signMessage = signMessage;
   }
 
@@ -177,6 +182,16 @@ export class Key {
       if (signature.length !== 64 || !(await verifyByZip215(publicKey, message, signature))) throw new Error(`the signer has returned an invalid signature for key ${signer.address}`);
       return signature;
     }, encodeAddress(publicKey));
+  }
+
+  /** Returns the same key as the signer of an account whose own key it has replaced. */
+  withAccount(address: string): Key {
+    return new Key(this.#signMessage, this.publicKey, encodeAddress(decodeAddress(address)));
+  }
+
+  /** The signer field of what this key signs. */
+  get signer(): string | undefined {
+    return this.publicKey === this.address ? undefined : this.publicKey;
   }
 
   /** Imports a 32-byte Ed25519 seed. */
@@ -211,7 +226,7 @@ export class Key {
       const keys = await Promise.all(replaces.map((replaced) => computeRequestKey(replaced, replaced.ranged!)));
       payment.ranged = { lastEpoch, nonce: crypto.getRandomValues(new Uint16Array(1))[0]!, replaces: keys.join("") };
     }
-    return { ...payment, signature: await this.#signHash(encodePayment(networkId, payment)) };
+    return { ...payment, signature: await this.#signHash(encodePayment(networkId, payment)), ...(this.signer && { signer: this.signer }) };
   }
 
   /** Returns the proof that this key cancels a payment. Client.cancelPayment calls it. */
@@ -224,6 +239,11 @@ export class Key {
     const message = encodeText(`voltra/${domain} ${text}`);
     if (message.length <= 32) throw new RangeError("text must start with a network ID");
     return encodeHex(await this.#signMessage(message));
+  }
+
+  /** Signs the fields of a voucher or an endorsement. signVoucher and signEndorsement call it. */
+  async signReserveFields(domain: "voucher/1" | "endorsement/1", fields: Bytes): Promise<string> {
+    return this.#signHash(encodeText(`voltra/${domain}`), fields);
   }
 
   async #signHash(...parts: Bytes[]): Promise<string> {

@@ -9,6 +9,8 @@ export interface RangedFields {
   nonce: number;
   /** The keys of the replaced requests, in hex. */
   replaces: string;
+  /** It is present in a payment of a reserve, as in a history. */
+  kind?: "lock" | "capture" | "release";
 }
 
 type SequenceFields = { sequence: bigint; ranged?: RangedFields };
@@ -19,6 +21,8 @@ export const RANGED_FIELD_NAMES = ["kind", "min_sequence", "last_epoch", "nonce"
 /** The longest lifetime for which a request should have a lastEpoch. */
 export const MAX_RANGED_LIFETIME_SECONDS = 360;
 const TRANSFER_NAME = "transfer";
+/** The names of the kinds from TRANSFER_KIND on. */
+const KIND_NAMES: unknown[] = [TRANSFER_NAME, "lock", "capture", "release"];
 const REQUEST_KEY_SIZE = 24;
 export const MAX_LIFETIME_EPOCHS = 256;
 /** Checkpoints run back to back at this rate while the rounds stall. */
@@ -41,22 +45,23 @@ export function parseLastEpoch(text: unknown): number {
 }
 
 /** Returns the signed bytes that follow the reference. It throws a RangeError if a field is invalid. */
-export function encodeRangedFields({ lastEpoch, nonce, replaces }: RangedFields): Bytes {
+export function encodeRangedFields({ lastEpoch, nonce, replaces, kind }: RangedFields): Bytes {
   if (nonce !== (nonce & 0xffff)) throw new RangeError("nonce must be an integer from 0 to 65535");
   const size = REQUEST_KEY_SIZE * Math.min(Math.ceil(replaces.length / (2 * REQUEST_KEY_SIZE)), MAX_REPLACED_COUNT);
-  return concatenateBytes([TRANSFER_KIND], encodeUint64(BigInt(checkLastEpoch(lastEpoch))), [nonce >> 8, nonce & 255, size], size > 0 ? decodeHex(replaces, size, "replaces") : []);
+  return concatenateBytes([TRANSFER_KIND + KIND_NAMES.indexOf(kind ?? TRANSFER_NAME)], encodeUint64(BigInt(checkLastEpoch(lastEpoch))), [nonce >> 8, nonce & 255, size], size > 0 ? decodeHex(replaces, size, "replaces") : []);
 }
 
 /** Returns the JSON fields that differ between the versions. */
 export function formatSequenceFields({ sequence, ranged }: SequenceFields): Record<string, string | undefined> {
   if (!ranged) return { sequence: `${sequence}` };
-  return { kind: TRANSFER_NAME, min_sequence: `${sequence}`, last_epoch: `${ranged.lastEpoch}`, nonce: `${ranged.nonce}`, replaces: ranged.replaces || undefined };
+  return { kind: ranged.kind ?? TRANSFER_NAME, min_sequence: `${sequence}`, last_epoch: `${ranged.lastEpoch}`, nonce: `${ranged.nonce}`, replaces: ranged.replaces || undefined };
 }
 
 /** The inverse of formatSequenceFields. It ignores the unsigned sequence that a gateway adds to a ranged payment. */
 export function parseSequenceFields({ kind, sequence, min_sequence, last_epoch, nonce, replaces = "" }: Record<string, unknown>): SequenceFields {
   if (kind === undefined) return { sequence: parseUint64(sequence, "sequence") };
-  if (kind !== TRANSFER_NAME) throw new RangeError(`kind must be "${TRANSFER_NAME}"`);
-  const ranged = { lastEpoch: parseLastEpoch(last_epoch), nonce: Number(parseUint64(nonce, "nonce")), replaces: `${replaces}`.toLowerCase() };
+  if (!KIND_NAMES.includes(kind)) throw new RangeError(`kind must be one of ${KIND_NAMES.join(", ")}`);
+  const ranged: RangedFields = { lastEpoch: parseLastEpoch(last_epoch), nonce: Number(parseUint64(nonce, "nonce")), replaces: `${replaces}`.toLowerCase() };
+  if (kind !== TRANSFER_NAME) ranged.kind = kind as RangedFields["kind"];
   return { sequence: parseUint64(min_sequence, "min_sequence"), ranged };
 }

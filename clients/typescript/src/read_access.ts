@@ -13,7 +13,7 @@ const HPKE_INFO = encodeText("voltra/history/2");
 const ZERO_SALT = new Uint8Array(32);
 
 function encodePublicKey(key: Key): string {
-  return encodeHex(decodeAddress(key.address));
+  return encodeHex(decodeAddress(key.publicKey));
 }
 
 async function computeHmac(key: Bytes, ...parts: (Bytes | number[])[]): Promise<Bytes> {

@@ -27,8 +27,8 @@ export async function deriveReference(secret: string): Promise<string> {
   return encodeHex((await computeHash(REFERENCE_KEY_DOMAIN, decodeAddress((await Key.importSeed(seed)).address))).subarray(0, 16));
 }
 
-function formatVoid(target: SignedPayment, authority: string, proof?: string, signatureProof?: string): string {
-  return JSON.stringify({ payment: JSON.parse(formatPayment(target)), authority, proof, signature_proof: signatureProof });
+function formatVoid(target: SignedPayment, authority: string, proof?: string, signatureProof?: string, payeeSigner?: string): string {
+  return JSON.stringify({ payment: { ...JSON.parse(formatPayment(target)), payee_signer: payeeSigner }, authority, proof, signature_proof: signatureProof });
 }
 
 /** Returns the body of a void that validators accept only if nothing that they know can fund target. */
@@ -55,9 +55,10 @@ async function proveAuthority(target: SignedPayment, paymentId: string, authorit
 export async function formatAuthorizedVoid(target: SignedPayment, paymentId: string, authority: CancelAuthority): Promise<string> {
   const [name, proof] = await proveAuthority(target, paymentId, authority);
   const unsigned = { ...target, signature: ZERO_SIGNATURE };
-  if (name === "payer") return formatVoid(unsigned, name, proof);
+  const signer = "secret" in authority ? undefined : authority.signer;
+  if (name === "payer") return formatVoid({ ...unsigned, signer }, name, proof);
   const id = decodeHex(paymentId, 32, "paymentId");
-  const signatureProof = await proveSignature(decodeAddress(target.payer), id, decodeHex(target.signature, 64, "signature"), await computeHash(VOID_DOMAIN, id));
+  const signatureProof = await proveSignature(decodeAddress(target.signer ?? target.payer), id, decodeHex(target.signature, 64, "signature"), await computeHash(VOID_DOMAIN, id));
   if (!signatureProof) throw new OutcomeUnknownError(paymentId, "its signature is invalid on this network, but a copy with a valid one can be final", "invalid_signature");
-  return formatVoid(unsigned, name, proof, encodeHex(signatureProof));
+  return formatVoid(unsigned, name, proof, encodeHex(signatureProof), signer);
 }

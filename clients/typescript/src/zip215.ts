@@ -69,6 +69,12 @@ function hasSmallOrder(point: Point): boolean {
   return x === 0n && (y - z) % PRIME === 0n;
 }
 
+/** Reports whether validators accept any signature under publicKey. WebCrypto can accept one under a key of small order. */
+export function isValidKey(publicKey: Bytes): boolean {
+  const key = decodePoint(publicKey);
+  return key !== undefined && !hasSmallOrder(key);
+}
+
 /** Returns h = SHA-512(R, A, message) modulo the group order. */
 export async function computeChallenge(commitment: Bytes, publicKey: Bytes, message: Bytes): Promise<bigint> {
   return decodeInteger(new Uint8Array(await crypto.subtle.digest("SHA-512", concatenateBytes(commitment, publicKey, message)))) % GROUP_ORDER;

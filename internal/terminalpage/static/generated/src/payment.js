@@ -47,16 +47,16 @@ export async function computeRivalId(networkId, refused, rival) {
     return rivalId;
 }
 export async function hasValidSignature(networkId, signed) {
-    return verifyByZip215(decodeAddress(signed.payer), await computeHash(encodePayment(networkId, signed)), decodeHex(signed.signature, 64, "signature"));
+    return verifyByZip215(decodeAddress(signed.signer ?? signed.payer), await computeHash(encodePayment(networkId, signed)), decodeHex(signed.signature, 64, "signature"));
 }
 export function formatPayment(signed) {
     encodeFields(signed);
-    const { payer, payee, amount, expiresAt, reference, signature } = signed;
-    return JSON.stringify({ payer, ...formatSequenceFields(signed), payee, amount: `${amount}`, expires_at: formatTime(expiresAt), reference, signature });
+    const { payer, payee, amount, expiresAt, reference, signature, signer } = signed;
+    return JSON.stringify({ payer, ...formatSequenceFields(signed), payee, amount: `${amount}`, expires_at: formatTime(expiresAt), reference, signature, signer });
 }
 export function parsePayment(json) {
     const { payment_id: _, ...fields } = JSON.parse(json) ?? {};
-    const names = [...FIELD_NAMES, ...("kind" in fields ? RANGED_FIELD_NAMES.filter((name) => name !== "replaces" || name in fields) : ["sequence"])];
+    const names = [...FIELD_NAMES, ...("kind" in fields ? RANGED_FIELD_NAMES.filter((name) => name !== "replaces" || name in fields) : ["sequence"]), ...("signer" in fields ? ["signer"] : [])];
     const unknown = Object.keys(fields).find((name) => !names.includes(name));
     if (unknown !== undefined)
         throw new RangeError(`${JSON.stringify(unknown)} is an unknown field`);
@@ -72,6 +72,10 @@ export function parsePayment(json) {
         reference: fields.reference.toLowerCase(),
         signature: encodeHex(decodeHex(fields.signature, 64, "signature")),
     };
+    if (signed.ranged?.kind)
+        throw new RangeError(`kind is "${signed.ranged.kind}", and this SDK submits no payment of a reserve`);
+    if ("signer" in fields)
+        signed.signer = encodeAddress(decodeAddress(fields.signer));
     encodeFields(signed);
     return signed;
 }
@@ -91,9 +95,11 @@ export function createReference() {
     return encodeHex(crypto.getRandomValues(new Uint8Array(16)));
 }
 export class Key {
+    publicKey;
     address;
     #signMessage;
-    constructor(signMessage, address) {
+    constructor(signMessage, publicKey, address = publicKey) {
+        this.publicKey = publicKey;
         this.address = address;
         this.#signMessage = signMessage;
     }
@@ -105,6 +111,12 @@ export class Key {
                 throw new Error(`the signer has returned an invalid signature for key ${signer.address}`);
             return signature;
         }, encodeAddress(publicKey));
+    }
+    withAccount(address) {
+        return new Key(this.#signMessage, this.publicKey, encodeAddress(decodeAddress(address)));
+    }
+    get signer() {
+        return this.publicKey === this.address ? undefined : this.publicKey;
     }
     static async importSeed(seed) {
         checkBytes(seed, 32, "seed");
@@ -133,7 +145,7 @@ export class Key {
             const keys = await Promise.all(replaces.map((replaced) => computeRequestKey(replaced, replaced.ranged)));
             payment.ranged = { lastEpoch, nonce: crypto.getRandomValues(new Uint16Array(1))[0], replaces: keys.join("") };
         }
-        return { ...payment, signature: await this.#signHash(encodePayment(networkId, payment)) };
+        return { ...payment, signature: await this.#signHash(encodePayment(networkId, payment)), ...(this.signer && { signer: this.signer }) };
     }
     async signVoid(paymentId) {
         return this.#signHash(VOID_DOMAIN, decodeHex(paymentId, 32, "paymentId"));
@@ -143,6 +155,9 @@ export class Key {
         if (message.length <= 32)
             throw new RangeError("text must start with a network ID");
         return encodeHex(await this.#signMessage(message));
+    }
+    async signReserveFields(domain, fields) {
+        return this.#signHash(encodeText(`voltra/${domain}`), fields);
     }
     async #signHash(...parts) {
         return encodeHex(await this.#signMessage(await computeHash(...parts)));

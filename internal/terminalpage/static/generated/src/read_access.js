@@ -8,7 +8,7 @@ const HPKE_SUITE = concatenateBytes(encodeText("HPKE"), [0, 32, 0, 1, 0, 1]);
 const HPKE_INFO = encodeText("voltra/history/2");
 const ZERO_SALT = new Uint8Array(32);
 function encodePublicKey(key) {
-    return encodeHex(decodeAddress(key.address));
+    return encodeHex(decodeAddress(key.publicKey));
 }
 async function computeHmac(key, ...parts) {
     const imported = await crypto.subtle.importKey("raw", key, { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);

@@ -16,8 +16,8 @@ export async function deriveReference(secret) {
     const seed = decodeHex(secret, SECRET_SIZE, "secret");
     return encodeHex((await computeHash(REFERENCE_KEY_DOMAIN, decodeAddress((await Key.importSeed(seed)).address))).subarray(0, 16));
 }
-function formatVoid(target, authority, proof, signatureProof) {
-    return JSON.stringify({ payment: JSON.parse(formatPayment(target)), authority, proof, signature_proof: signatureProof });
+function formatVoid(target, authority, proof, signatureProof, payeeSigner) {
+    return JSON.stringify({ payment: { ...JSON.parse(formatPayment(target)), payee_signer: payeeSigner }, authority, proof, signature_proof: signatureProof });
 }
 export function formatUnpayableVoid(target) {
     return formatVoid(target, "unpayable");
@@ -38,11 +38,12 @@ async function proveAuthority(target, paymentId, authority) {
 export async function formatAuthorizedVoid(target, paymentId, authority) {
     const [name, proof] = await proveAuthority(target, paymentId, authority);
     const unsigned = { ...target, signature: ZERO_SIGNATURE };
+    const signer = "secret" in authority ? undefined : authority.signer;
     if (name === "payer")
-        return formatVoid(unsigned, name, proof);
+        return formatVoid({ ...unsigned, signer }, name, proof);
     const id = decodeHex(paymentId, 32, "paymentId");
-    const signatureProof = await proveSignature(decodeAddress(target.payer), id, decodeHex(target.signature, 64, "signature"), await computeHash(VOID_DOMAIN, id));
+    const signatureProof = await proveSignature(decodeAddress(target.signer ?? target.payer), id, decodeHex(target.signature, 64, "signature"), await computeHash(VOID_DOMAIN, id));
     if (!signatureProof)
         throw new OutcomeUnknownError(paymentId, "its signature is invalid on this network, but a copy with a valid one can be final", "invalid_signature");
-    return formatVoid(unsigned, name, proof, encodeHex(signatureProof));
+    return formatVoid(unsigned, name, proof, encodeHex(signatureProof), signer);
 }

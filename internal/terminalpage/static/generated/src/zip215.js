@@ -52,6 +52,10 @@ function hasSmallOrder(point) {
     const [x, y, z] = multiplyPoint(point, 8n);
     return x === 0n && (y - z) % PRIME === 0n;
 }
+export function isValidKey(publicKey) {
+    const key = decodePoint(publicKey);
+    return key !== undefined && !hasSmallOrder(key);
+}
 export async function computeChallenge(commitment, publicKey, message) {
     return decodeInteger(new Uint8Array(await crypto.subtle.digest("SHA-512", concatenateBytes(commitment, publicKey, message)))) % GROUP_ORDER;
 }

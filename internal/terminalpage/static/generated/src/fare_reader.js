@@ -1,0 +1,47 @@
+import { checkUint64, formatAmount, parseUint64 } from "./values.js";
+import { computeReserveAddress, hasValidSignatures, parseVoucher } from "./voucher.js";
+export class VoucherRejectedError extends Error {
+    name = "VoucherRejectedError";
+}
+const DEFAULT_CAPTURE_MARGIN_SECONDS = 48 * 3600;
+function rejectUnless(isMet, cause) {
+    if (!isMet)
+        throw new VoucherRejectedError(`the voucher is rejected: ${cause}`);
+}
+function listTotalKeys({ owner, voucherKey, number, expiresAt, endorsement }) {
+    return [`${owner} ${voucherKey} ${number} ${expiresAt}`, endorsement.signature, `${owner} ${voucherKey}`];
+}
+export class FareReader {
+    options;
+    #totals = new Map();
+    constructor(options) {
+        this.options = options;
+        checkUint64(options.limit, 1n, "limit");
+        for (const { type, amount, voucher } of options.log ?? [])
+            if (type !== "completion")
+                this.#countFare(parseVoucher(voucher), parseUint64(amount, "amount"));
+    }
+    async acceptVoucher(text, { amount, reference = "" }, type = "single") {
+        const { networkId, operator, endorsementKeys = [operator], captureMarginSeconds = DEFAULT_CAPTURE_MARGIN_SECONDS, denied, limit } = this.options;
+        const voucher = parseVoucher(text);
+        rejectUnless(voucher.operator === operator.toLowerCase(), `its operator is ${voucher.operator}, expected ${operator}`);
+        rejectUnless(checkUint64(amount, 1n, "amount") <= voucher.amount, `it covers ${formatAmount(voucher.amount)}, and the fare is ${formatAmount(amount)}`);
+        rejectUnless(endorsementKeys.some((key) => key.toLowerCase() === voucher.endorsement.key), `its endorsement is by the unknown key ${voucher.endorsement.key}`);
+        rejectUnless(await hasValidSignatures(networkId, voucher), "it or its endorsement is not signed for this reserve on this network");
+        if (type !== "completion") {
+            rejectUnless(/[^0]/.test(reference) && voucher.reference === reference.toLowerCase(), `its reference is ${voucher.reference}, expected the non-zero ${reference} of this tap`);
+            rejectUnless(voucher.expiresAt >= Date.now() / 1000 + captureMarginSeconds, `it leaves less than ${captureMarginSeconds} s for its capture`);
+            rejectUnless(!denied?.has(await computeReserveAddress(voucher)), "its reserve is denied");
+            const [ofNumber, ofEndorsement, ofReserve] = listTotalKeys(voucher).map((key) => this.#totals.get(key) ?? 0n);
+            rejectUnless(ofNumber === 0n, `this reader has accepted number ${voucher.number} of the reserve before`);
+            rejectUnless(ofEndorsement + amount <= voucher.endorsement.amount, `the fares at this reader would exceed the endorsed ${formatAmount(voucher.endorsement.amount)}`);
+            rejectUnless(ofReserve + amount <= limit, `the fares of the reserve would exceed this reader's limit of ${formatAmount(limit)}`);
+            this.#countFare(voucher, amount);
+        }
+        return { type, amount: `${amount}`, voucher: text.trim() };
+    }
+    #countFare(voucher, amount) {
+        for (const key of listTotalKeys(voucher))
+            this.#totals.set(key, (this.#totals.get(key) ?? 0n) + amount);
+    }
+}
