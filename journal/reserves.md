@@ -1,0 +1,49 @@
+# Reserves and offline fares
+
+## Problem
+
+An honest rider's default wallet cancelled 20 of 20 offline fares, because a fare held a coin of the rider's own account. An online payment takes 0.85 s or more with 2,000 validators, and a gate allows 350 to 500 ms.
+A depot must capture vouchers from many buses in any order, each once, and never more than the rider has signed. Only an account's own coin may lower its balance (R10).
+
+## Who may spend
+
+A reserve is an ordinary account whose address is the hash of its terms. Its payments carry the terms outside their ID, so a batch verifies them without state, and archives, statements, receipts and attestations need no new field.
+The values that the ledger acts on fit existing signed fields: the voucher's number is the nonce, the deadline is the expiry, and a release's time is in the reference.
+
+The first idea put the deadline into the address. That needs no state at all, but each renewal makes a permanent account: 40 million riders renewing monthly add 23 GB a year to every validator, by calculation.
+
+## Each voucher once
+
+None of the rejected options was built. Their numbers are calculations.
+
+| Option | State | Why not |
+|---|---|---|
+| The voucher's number is its coin | None | A bus that uploads late blocks the later fares, and a failed tap leaves a gap until its expiry |
+| Cumulative vouchers, as in a payment channel | One counter | A later voucher pays for failed taps, and a hold cannot be captured in part |
+| The voucher signs the balance that must remain | None | A top-up lets old vouchers drain the reserve |
+| Any coin up to the highest number, at a fixed fare | None | Only the depot's own records prevent a second capture |
+| A settled request (R17) until the deadline | 21 B per fare | 80 million fares a day are 1.7 GB a day, and the set holds 2^24 records |
+| A bitmap in a new sparse tree | 48 B per reserve | A second tree needs its own hashing, undo log, image chunks, proofs and archive rows |
+| **A bitmap in the sequence number of a derived account** | 48 B per register | Chosen |
+
+A register is an account, so images, state sync and proofs are unchanged, and a depot or a wallet proves "captured" with the existing account proof. The ledger gained one file of 100 lines.
+The price is memory: a rider with 60 fares in a term has the reserve, its deadline register and two voucher registers, 192 B, and two more registers if terms overlap. That is 7.7 to 11.5 GB for 40 million such riders, and it does not grow with time.
+
+A sliding window of numbers in one word was smaller, but a bus that uploads more than 40 taps late would lose its fares. The expiry in the high half lets a wallet reuse a register only after its vouchers have expired, so order never matters.
+
+## What the bus can check
+
+Without evidence of funds, a rider makes unlimited empty reserves. The receipt of a lock is about 103 kB with 2,000 validators, which is 2 s over NFC and too large for a QR code. A list of all reserves on each bus excludes new riders until the next day.
+So the operator checks the reserve once, online, and signs 112 B. That is one more step than open, sign, verify, capture and release.
+
+## Decisions in the depot
+
+- **No void for a reserve.** A void needs a signature of the payer, and a reserve has none. A declined capture is refused when its last epoch passes, about 20 s later. Only losses wait for that.
+- **A loss needs evidence.** A gateway's `voucher_used` could be a lie about the depot's own final capture, and would put an honest rider on the deny list. So the depot needs the verified refusal of its capture, and then a proven register or balance.
+- **A completion waits for its hold.** Otherwise a rider shows the voucher of a dear single fare at a cheap exit, and the first upload decides the price.
+- **A capture ends at the deadline.** A review proposed to allow it until the release. The expiry is also what lets a wallet reuse registers, so readers keep a margin of 48 hours instead. A longer outage costs the operator the uncaptured fares.
+
+## Found while designing and in review
+
+- A register is created without the check of R26. With 2^69 hashes, one could have been ground into a key record that locks some account out. Its first byte is now 0.
+- The request ID omits the nonce, so two vouchers with one reference and amount give `duplicate` for the second. The depot treats that as not captured, and signs again with a later last epoch.
