@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -81,6 +82,15 @@ func checkOfflineFares(f *payerFixture) {
 	// A top-up makes the unused part of the hold available again, and pays the unfunded fare.
 	require.EqualValues(f, 2000, f.openReserve(f.key, "rider.reserve", "20", "1h").Available)
 	require.Equal(f, []string{"lost number_used", "open", "captured"}, f.captureLogs(cli.ExitRefused, "bus3"))
+
+	// The archive rebuilds the proofs from its own rows, which must include the registers.
+	f.exportStatement(status.Address.String())
+	f.exportStatement(f.shop, "--key", f.getPath("shop.key"))
+}
+
+func (f *payerFixture) exportStatement(address string, flags ...string) {
+	f.Helper()
+	f.requireExit(cli.ExitSuccess, append([]string{"statement", "export", address, "--devnet", filepath.Dir(f.network.GetManifestPath())}, flags...)...)
 }
 
 func checkKeyReplacement(f *payerFixture) {
@@ -101,6 +111,7 @@ func checkKeyReplacement(f *payerFixture) {
 	f.requireOutput(cli.ExitSuccess, `"signer"`, "wallet", "list", "--key", newKeyPath)
 	f.requireOutput(cli.ExitRefused, `"refused"`, "payment", "cancel", signedPath, "--key", newKeyPath)
 	f.requireShopBalance(350)
+	f.exportStatement(address, "--key", newKeyPath)
 
 	time.Sleep(time.Until(deadline))
 	var printed struct{ Payment payment.Signed }

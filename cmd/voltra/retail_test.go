@@ -19,7 +19,7 @@ import (
 
 func TestRetailCommands(t *testing.T) {
 	t.Parallel()
-	network := startDevnet(t, devnet.Options{WalletCount: 16})
+	network := startDevnet(t, devnet.Options{WalletCount: 16, EditConfig: enableDevnetArchive})
 	for walletIndex, test := range []struct {
 		name string
 		run  func(*payerFixture)
