@@ -12,3 +12,5 @@
 
 **What is tested.** No wire version 10 exists, so the builds of `.ci/run upgrade` differ only in their ranges: 9, 9 to 10, and 10. That tests negotiation, declarations, the boundary, the stop of an old binary and an erased disk, on five processes with payments.
 It does not test two formats side by side. No network above 128 validators has run an upgrade, and its boundary drains like any other change.
+
+The scenario `rolling-upgrade` passed its first run, with 10 validators, 2 liars, 300 payments/s, continental delays and 22 shared cores. Outside the two injected faults, the worst 10 s had a p99 of 1.2 s, during 29 restarts and 4 boundaries.

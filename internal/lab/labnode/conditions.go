@@ -12,6 +12,7 @@ import (
 	"voltra.dev/voltra/internal/lab/geography"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
 )
 
 const conditionsVersion = 1
@@ -33,6 +34,8 @@ type Conditions struct {
 	ClockOffsets map[protocol.ValidatorIndex]time.Duration `json:"clock_offsets_ns,omitempty"`
 	// InboundMegabits limits what a validator receives from the others each second, from its next start on.
 	InboundMegabits map[protocol.ValidatorIndex]float64 `json:"inbound_mbit_s,omitempty"`
+	// Versions replaces the wire versions of this build, from a validator's next start on.
+	Versions map[protocol.ValidatorIndex]wire.VersionRange `json:"wire_versions,omitempty"`
 	// FullDisks lists the validators whose writes fail beyond the first fullDiskFileBytes of any file.
 	FullDisks []protocol.ValidatorIndex `json:"full_disks,omitempty"`
 	// SyncFlooders lists the validators that request images and checkpoints from all others in every tick.

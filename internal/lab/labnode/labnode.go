@@ -100,6 +100,7 @@ func Run(ctx context.Context, options Options) error {
 	}()
 	return node.Run(ctx, node.Options{
 		Config: configuration, Logger: logger, Link: limitInboundRate(c.link, conditions.InboundMegabits[identity.Self]), CreateMachine: c.createMachine, WrapHandler: c.wrapHandler,
+		Versions:   conditions.Versions[identity.Self],
 		EditTiming: func(timing *replica.Timing) { *timing = c.state.Load().editTiming(*timing) },
 	})
 }

@@ -24,6 +24,7 @@ const (
 func listMembershipScenarios() []Scenario {
 	return []Scenario{
 		{Name: "membership", inject: injectTurnover, countFaulty: countFifth, countNewcomers: func(validatorCount int) int { return validatorCount }},
+		{Name: "rolling-upgrade", inject: injectRollingUpgrades, countFaulty: countFifth, countNewcomers: func(int) int { return 1 }},
 		{
 			Name: "membership-large", inject: injectGrowth, countFaulty: countFifth, countNewcomers: func(int) int { return largeJoinCount + 2 },
 			validatorCount: maxCompleteCount - largeJoinCount, rate: largeRate,

@@ -1,0 +1,45 @@
+package faultrun
+
+import (
+	"fmt"
+	"slices"
+
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+)
+
+// setVersions takes effect at the validator's next start.
+func (r *run) setVersions(validator int, versions wire.VersionRange) {
+	if r.conditions.Versions == nil {
+		r.conditions.Versions = map[protocol.ValidatorIndex]wire.VersionRange{}
+	}
+	r.conditions.Versions[protocol.ValidatorIndex(validator)] = versions
+	r.saveConditions()
+}
+
+// injectRollingUpgrades activates three wire versions. The binary of each lacks the version before the active one.
+func injectRollingUpgrades(r *run) {
+	for step, fault := range []boundaryFault{nil, killAllAtBoundary, splitAtBoundary} {
+		active := uint8(r.snapshot.Current.ProtocolVersion)
+		versions := wire.VersionRange{Min: active, Max: active + 1}
+		r.drawLyingMode()
+		r.setVersions(int(r.snapshot.NextPeerID), versions)
+		if step == 2 { // The newcomer's binary lacks the version of the genesis.
+			r.replaceKeys(r.honest[0])
+			r.completeChanges(nil)
+			r.stopRetired()
+		}
+		for _, validator := range slices.Clone(r.members) {
+			if r.conditions.Versions[protocol.ValidatorIndex(validator)] != versions {
+				r.logStep("%d gets %s", validator, versions)
+				r.setVersions(validator, versions)
+				interruptByKill(r, validator)()
+				r.waitUntilVoting(validator)
+			}
+		}
+		r.passBoundary(fault)
+		if actual := r.snapshot.Current.ProtocolVersion; actual != int(versions.Max) {
+			r.requireSuccess(fmt.Errorf("wire version %d is active, expected %d", actual, versions.Max))
+		}
+	}
+}
