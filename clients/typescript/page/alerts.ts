@@ -1,12 +1,13 @@
+import { computePaidAmount } from "./amounts.js";
 import { type Status, getElement, setText } from "./dom.js";
 import { formatSummary } from "./list.js";
-import { computePaidAmount, isRefundOwed } from "./status.js";
+import { isRefundOwed } from "./status.js";
 import type { StoredSale } from "./store.js";
 
 /** The notices above the form: every sale with a refund, and the paid sales that the form no longer shows. */
 export class SaleAlerts {
-  /** The sales that the form has shown in this tab, less those whose notice the cashier has had. */
-  readonly #coveredReferences = new Set<string>();
+  /** The sales that were unpaid when this tab loaded or that its form has shown, less those whose notice the cashier has had. */
+  #coveredReferences: Set<string> | undefined;
   #selectedReference: string | undefined;
   #shownText = "";
 
@@ -14,12 +15,13 @@ export class SaleAlerts {
 
   showAlerts(sales: StoredSale[], selectedReference: string | undefined, getStatus: (sale: StoredSale) => Status): void {
     const paidSales = sales.filter((sale) => computePaidAmount(sale) > 0n);
+    const covered = (this.#coveredReferences ??= new Set(sales.filter((sale) => !paidSales.includes(sale)).map(({ request }) => request.reference)));
     if (this.#selectedReference && this.#selectedReference !== selectedReference) {
-      for (const sale of paidSales) this.#coveredReferences.delete(sale.request.reference);
-      this.#coveredReferences.add(this.#selectedReference);
+      for (const sale of paidSales) covered.delete(sale.request.reference);
+      covered.add(this.#selectedReference);
     }
     this.#selectedReference = selectedReference;
-    const isCovered = ({ request }: StoredSale) => request.reference !== selectedReference && this.#coveredReferences.has(request.reference);
+    const isCovered = ({ request }: StoredSale) => request.reference !== selectedReference && covered.has(request.reference);
     const alerts = paidSales.filter((sale) => isRefundOwed(sale) || isCovered(sale)).map((sale) => ({ sale, status: getStatus(sale) }));
     const text = JSON.stringify(alerts.map(({ sale, status }) => [sale.request.reference, status]));
     if (text === this.#shownText) return;

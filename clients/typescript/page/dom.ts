@@ -1,4 +1,4 @@
-import { OutcomeUnknownError, RefusedError } from "../src/index.js";
+import { OutcomeUnknownError, RefusedError, parseAmount } from "../src/index.js";
 
 /** What a status box shows. The texts are for a cashier, so they hold no ID, URL or code. */
 export interface Status {
@@ -11,6 +11,15 @@ export const NETWORK_ERROR_TEXT = "The network does not answer, so the test cust
 
 /** An error whose message is for the cashier. */
 export class MessageError extends Error {}
+
+/** Accepts a decimal comma, and no digits on one side of the separator. "1,000" is an error in either reading. */
+export function parseTypedAmount(text: string): bigint {
+  try {
+    return parseAmount(text.trim().replace(",", ".").replace(/^\./, "0.").replace(/^(\d+)\.$/, "$1"));
+  } catch {
+    throw new MessageError("Enter an amount above zero with at most two decimals, such as 3.50.");
+  }
+}
 
 export function getElement<T extends Element = HTMLElement>(id: string): T {
   const element = document.querySelector<T>(`#${id}`);

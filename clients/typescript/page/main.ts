@@ -4,6 +4,7 @@ import { runActivity } from "./activity.js";
 import { Devnet, importKey } from "./devnet.js";
 import { describeError, getElement, setText, showStatus } from "./dom.js";
 import { Faucet } from "./faucet.js";
+import { computeRefundedAmount } from "./refunds.js";
 import { describeOutcome, describeProgress } from "./status.js";
 import { Store } from "./store.js";
 import { Till } from "./till.js";
@@ -29,14 +30,20 @@ async function watchNetwork(devnet: Devnet, store: Store, watcher: Watcher, shop
       watcher.balanceCheck.hasFailed = true;
       continue;
     }
-    const unverifiedAmount = computeUnverifiedAmount(account.balance, sales);
+    const checkpoint = account.checkpoint?.number ?? 0;
+    const refundedAmount = computeRefundedAmount(sales, checkpoint, timeMillis);
+    if (refundedAmount === undefined) {
+      watcher.balanceCheck.hasFailed = false;
+      continue;
+    }
+    const unverifiedAmount = computeUnverifiedAmount(account.balance + refundedAmount, sales);
     const unmatchedAmount = computeUnmatchedAmount(unverifiedAmount, sales);
     const [previous, durationMillis] = [watcher.balanceCheck, performance.now() - startMillis];
     // A balance that lacks recent payments can reveal an unverified payment, but cannot rule one out.
     watcher.balanceCheck = account.pendingCheckpoint > 0
       ? { timeMillis: previous.timeMillis, durationMillis, unverifiedAmount: unverifiedAmount > previous.unverifiedAmount ? unverifiedAmount : previous.unverifiedAmount, hasFailed: false }
       : { timeMillis, durationMillis, unverifiedAmount, hasFailed: false };
-    const isSearched = unverifiedAmount > 0n && watcher.searchSales(account.balance);
+    const isSearched = unverifiedAmount > 0n && watcher.searchSales(account.balance + refundedAmount, checkpoint);
     getElement("unmatched-warning").hidden = unmatchedAmount <= 0n || !isSearched;
     if (unmatchedAmount > 0n) setText(getElement("unmatched-amount"), formatAmount(unmatchedAmount));
   }
@@ -83,7 +90,7 @@ try {
   setText(getElement("network"), `Network ${devnet.network.id.slice(0, 8)} · ${devnet.network.validatorCount} validators`);
   const watcher = new Watcher(devnet.createClient(), devnet.network.id, store);
   await devnet.refreshCheckpoint(BALANCE_INTERVAL_MILLIS);
-  await new Till(devnet, store, watcher, faucet, shop.address).startTill();
+  await new Till(devnet, store, watcher, faucet, shop).startTill();
   setUpDoubleSpend(devnet, faucet);
   void watchNetwork(devnet, store, watcher, shop.address);
   void runActivity(devnet, faucet);

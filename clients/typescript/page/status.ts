@@ -1,5 +1,6 @@
 // What the page tells the cashier about a sale. It says "Not paid" only after a verified refusal.
 import { type Notice, formatAmount } from "../src/index.js";
+import { addRefunds, computePaidAmount, computeTip, countFinalPayments, listOtherAmounts, listPaidPayments } from "./amounts.js";
 import type { Status } from "./dom.js";
 import type { StoredSale } from "./store.js";
 
@@ -43,19 +44,18 @@ export function isUnresolved(sale: StoredSale): boolean {
   return sale.payment !== undefined && !sale.outcome;
 }
 
-export function countFinalPayments(sale: StoredSale): number {
-  return Math.max((sale.walletCoins?.length ?? 0) + (sale.outcome === "final" ? 1 : 0), sale.outcome === "duplicate" ? 1 : 0);
-}
+const computeFinalRefunds = (sale: StoredSale) => addRefunds(sale, ({ outcome }) => outcome === "final");
 
-export function listOtherAmounts(sale: StoredSale): bigint[] {
-  return Object.values(sale.otherAmounts ?? {});
-}
-
-export function computePaidAmount(sale: StoredSale): bigint {
-  return listOtherAmounts(sale).reduce((sum, amount) => sum + amount, BigInt(countFinalPayments(sale)) * sale.request.amount);
+/** Reports whether refunds have left the shop no more than the price, or than one payment with its tip. */
+function hasRefundedExcess(sale: StoredSale): boolean {
+  const { request, isCancelled } = sale;
+  const largestAmount = listPaidPayments(sale).reduce((largest, { amount }) => (amount > largest ? amount : largest), 0n);
+  const keptAmount = isCancelled ? 0n : request.minAmount === undefined ? request.amount : largestAmount;
+  return computeFinalRefunds(sale) > 0n && computePaidAmount(sale) - computeFinalRefunds(sale) <= keptAmount;
 }
 
 export function isRefundOwed(sale: StoredSale): boolean {
+  if (hasRefundedExcess(sale)) return false;
   return countFinalPayments(sale) > (sale.settledCount ?? (sale.isCancelled ? 0 : 1)) || listOtherAmounts(sale).length > (sale.settledOtherCount ?? 0);
 }
 
@@ -98,7 +98,8 @@ function describePaidSale(sale: StoredSale): Status {
   const remark = isUnresolved(sale) ? " A second payment is not confirmed yet, and may be charged as well." : "";
   if (paidCount === 1 && !sale.isCancelled) {
     const status = describeOutcome(sale.walletCoins && sale.outcome !== "duplicate" ? { outcome: "final" } : sale);
-    return { ...status, detail: status.detail + remark };
+    const tipText = computeTip(sale) > 0n ? ` The payment includes a tip of ${formatAmount(computeTip(sale))}.` : "";
+    return { ...status, detail: status.detail + tipText + remark };
   }
   const [headline, advice] = paidCount > 1
     ? [`Paid ${paidCount} times`, "Hand over the goods once, and refund the other payments."]
@@ -129,9 +130,20 @@ function describeRequest(sale: StoredSale, check: BalanceCheck, nowMillis: numbe
   return { state: "closed", headline: sale.isCancelled ? "Withdrawn" : "Request expired", detail: `The balance shows no payment for it so far. ${remark}, and Sales then shows that.` };
 }
 
+/** Adds the refunds of a sale to the status of its payments. */
+function describeRefunds(sale: StoredSale, paid: Status): Status {
+  const [pendingAmount, refundedAmount, latest] = [addRefunds(sale, ({ outcome }) => !outcome), computeFinalRefunds(sale), sale.refunds?.at(-1)];
+  if (pendingAmount > 0n) return { state: "pending", headline: `Refunding ${formatAmount(pendingAmount)}`, detail: "Not confirmed yet. Do not refund it in another way. The result appears by itself." };
+  const refusalText = latest?.outcome === "refused" ? ` The refund of ${formatAmount(latest.payment.amount)} was refused, and the customer has not received it.` : "";
+  if (refundedAmount === 0n) return { ...paid, detail: paid.detail + refusalText };
+  const headline = `Refunded ${formatAmount(refundedAmount)} of ${formatAmount(computePaidAmount(sale))}`;
+  const remark = (isRefundOwed(sale) ? " A further refund is owed." : "") + (isUnresolved(sale) ? " A further payment is not confirmed yet, and may be charged as well." : "");
+  return { state: isRefundOwed(sale) ? "refund" : "closed", headline, detail: `Verified. The customer has received the refund.${refusalText}${remark}` };
+}
+
 export function describeSale(sale: StoredSale, progress: Progress, check: BalanceCheck, nowMillis: number): Status {
-  if (sale.otherAmounts) return describeOtherAmounts(sale);
-  if (countFinalPayments(sale) > 0) return describePaidSale(sale);
+  if (sale.otherAmounts) return describeRefunds(sale, describeOtherAmounts(sale));
+  if (countFinalPayments(sale) > 0) return describeRefunds(sale, describePaidSale(sale));
   if (sale.outcome && (check.hasFailed || check.unverifiedAmount >= sale.request.amount)) {
     return { state: "unknown", headline: "Cannot check", detail: `${describeOutcome(sale).detail} But the customer's wallet may have sent another. Ask for its receipt before you charge again.` };
   }

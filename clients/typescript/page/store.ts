@@ -1,5 +1,6 @@
 // The page's durable state, in one IndexedDB database per network. All tabs of a browser share it.
-import type { PaymentRequest, SignedPayment } from "../src/index.js";
+import type { Payment, PaymentRequest, SignedPayment } from "../src/index.js";
+import { getPaymentKey } from "./amounts.js";
 import { createSeed } from "./seed.js";
 
 /** The page sends at most one payment for a sale, and stores it first. Wallets can send further ones. */
@@ -26,6 +27,20 @@ export interface StoredSale {
   walletCoins?: string[];
   /** The verified final payments with the reference of the sale and another amount, by payment ID. */
   otherAmounts?: Record<string, bigint>;
+  /** The payments of walletCoins and otherAmounts, by getPaymentKey. */
+  walletPayments?: Record<string, Payment>;
+  refunds?: StoredRefund[];
+}
+
+/** The page stores a refund before it sends it. */
+export interface StoredRefund {
+  /** The getPaymentKey of the refunded payment. */
+  paymentKey: string;
+  payment: SignedPayment;
+  createdAtMillis: number;
+  /** Verified and irrevocable. */
+  outcome?: "final" | "refused";
+  epoch?: number;
 }
 
 const DATABASE_VERSION = 1;
@@ -35,6 +50,10 @@ function awaitRequest<T>(request: IDBRequest<T>): Promise<T> {
     request.onsuccess = () => resolve(request.result);
     request.onerror = () => reject(request.error);
   });
+}
+
+function addWalletPayment(sale: StoredSale, payment: Payment): StoredSale {
+  return { ...sale, walletPayments: { ...sale.walletPayments, [getPaymentKey(payment)]: payment } };
 }
 
 export class Store {
@@ -71,17 +90,24 @@ export class Store {
   }
 
   /** Adds the result of getCoin, unless that is undefined, to the walletCoins of the stored sale. */
-  async addWalletCoin(reference: string, getCoin: (sale: StoredSale) => string | undefined): Promise<void> {
-    await this.#updateRecord<StoredSale>("sales", reference, (sale) => {
+  async addWalletCoin(payment: Payment, getCoin: (sale: StoredSale) => string | undefined): Promise<void> {
+    await this.#updateRecord<StoredSale>("sales", payment.reference, (sale) => {
       const coin = getCoin(sale!);
-      return coin ? { ...sale!, walletCoins: [...new Set([...(sale!.walletCoins ?? []), coin])] } : sale!;
+      return coin ? { ...addWalletPayment(sale!, payment), walletCoins: [...new Set([...(sale!.walletCoins ?? []), coin])] } : sale!;
     });
     this.#announceChange();
   }
 
-  async addOtherAmount(reference: string, paymentId: string, amount: bigint): Promise<void> {
-    await this.#updateRecord<StoredSale>("sales", reference, (sale) => ({ ...sale!, otherAmounts: { ...sale!.otherAmounts, [paymentId]: amount } }));
+  async addOtherAmount(payment: Payment, paymentId: string): Promise<void> {
+    await this.#updateRecord<StoredSale>("sales", payment.reference, (sale) => ({ ...addWalletPayment(sale!, payment), otherAmounts: { ...sale!.otherAmounts, [paymentId]: payment.amount } }));
     this.#announceChange();
+  }
+
+  /** Replaces the refunds of the stored sale atomically. */
+  async updateRefunds(reference: string, getRefunds: (sale: StoredSale) => StoredRefund[]): Promise<StoredSale> {
+    const updated = await this.#updateRecord<StoredSale>("sales", reference, (sale) => ({ ...sale!, refunds: getRefunds(sale!) }));
+    this.#announceChange();
+    return updated;
   }
 
   async settleSale(reference: string, settledCount: number, settledOtherCount: number): Promise<void> {

@@ -1,27 +1,20 @@
-import { SaleMismatchError, type SignedPayment, createSecret, deriveReference, formatAmount, formatRequest, parseAmount, parsePayment } from "../src/index.js";
+import { type Key, SaleMismatchError, type SignedPayment, createSecret, deriveReference, formatAmount, formatRequest, parsePayment } from "../src/index.js";
 import { checkSale, hasValidSignature } from "../src/payment.js";
 import { SaleAlerts } from "./alerts.js";
+import { computePaidAmount, countFinalPayments, listOtherAmounts } from "./amounts.js";
 import type { Devnet } from "./devnet.js";
-import { MessageError, NETWORK_ERROR_TEXT, type Status, describeError, getElement, setText, showStatus } from "./dom.js";
+import { MessageError, NETWORK_ERROR_TEXT, type Status, describeError, getElement, parseTypedAmount, setText, showStatus } from "./dom.js";
 import type { Faucet } from "./faucet.js";
 import { SaleList, formatSummary } from "./list.js";
+import { Refunds } from "./refunds.js";
 import { Resolver } from "./resolver.js";
-import { countFinalPayments, describeSale, isPayable, isUnresolved, listOtherAmounts } from "./status.js";
+import { describeSale, isPayable, isUnresolved } from "./status.js";
 import type { Store, StoredSale } from "./store.js";
 import type { Watcher } from "./watcher.js";
 
 const RENDER_INTERVAL_MILLIS = 500;
 const DRAFT_STATUS: Status = { state: "idle", headline: "No request yet", detail: "Press New sale to show its code." };
 const PREPARING_STATUS: Status = { state: "pending", headline: "Preparing a test customer", detail: "" };
-
-/** Accepts a decimal comma, and no digits on one side of the separator. "1,000" is an error in either reading. */
-function parseTypedAmount(text: string): bigint {
-  try {
-    return parseAmount(text.trim().replace(",", ".").replace(/^\./, "0.").replace(/^(\d+)\.$/, "$1"));
-  } catch {
-    throw new MessageError("Enter an amount above zero with at most two decimals, such as 3.50.");
-  }
-}
 
 function parsePastedPayment(text: string, sale: StoredSale): SignedPayment {
   try {
@@ -38,7 +31,9 @@ function parsePastedPayment(text: string, sale: StoredSale): SignedPayment {
 export class Till {
   readonly #itemInput = getElement<HTMLInputElement>("item");
   readonly #amountInput = getElement<HTMLInputElement>("amount");
+  readonly #tipCheckbox = getElement<HTMLInputElement>("allows-tip");
   readonly #resolver: Resolver;
+  readonly #refunds: Refunds;
   readonly #list: SaleList;
   readonly #alerts = new SaleAlerts((sale) => void this.#runAction(() => this.store.settleSale(sale.request.reference, countFinalPayments(sale), listOtherAmounts(sale).length)));
   #sales: StoredSale[] = [];
@@ -52,7 +47,8 @@ export class Till {
   #errorText = "";
   #wasOffline = false;
 
-  constructor(private readonly devnet: Devnet, private readonly store: Store, private readonly watcher: Watcher, private readonly faucet: Faucet, private readonly payee: string) {
+  constructor(private readonly devnet: Devnet, private readonly store: Store, private readonly watcher: Watcher, private readonly faucet: Faucet, private readonly shop: Key) {
+    this.#refunds = new Refunds(devnet, store, shop);
     this.#resolver = new Resolver(devnet, store, () => this.#renderTill());
     this.#list = new SaleList((sale) => this.#showSale(sale), () => this.#renderTill());
   }
@@ -66,10 +62,11 @@ export class Till {
     else await this.#runAction(() => this.#createSale());
 
     getElement("sale-form").addEventListener("input", () => this.#selectSale(undefined));
-    // Without an edit, Enter or the second half of a double click would cover the shown sale with an identical one.
+    // Without an edit, Enter or the second half of a double click would cover the shown sale with an identical one. Enter follows only a paid one.
     for (const input of [this.#itemInput, this.#amountInput]) {
       input.addEventListener("keydown", (event) => {
-        if (event.key === "Enter" && this.#selectedReference) event.preventDefault();
+        const shown = this.#getSelectedSale();
+        if (event.key === "Enter" && shown && (event.repeat || computePaidAmount(shown) === 0n)) event.preventDefault();
       });
     }
     getElement("new-sale").addEventListener("click", (event) => {
@@ -78,6 +75,10 @@ export class Till {
     getElement("sale-form").addEventListener("submit", (event) => {
       event.preventDefault();
       void this.#runAction(() => this.#createSale());
+    });
+    getElement("refund-form").addEventListener("submit", (event) => {
+      event.preventDefault();
+      void this.#runAction(() => this.#refunds.addRefund(this.#getSelectedSale()!));
     });
     getElement("pay").addEventListener("click", () => this.#runAction(() => this.#payWithTestCustomer()));
     getElement("submit-signed").addEventListener("click", () => this.#runAction(() => this.#payWithPastedText()));
@@ -89,6 +90,7 @@ export class Till {
   async #loadSales(): Promise<void> {
     this.#sales = await this.store.listSales();
     this.#resolver.updateRuns(this.#sales, this.#lastPaidReference);
+    this.#refunds.updateRuns(this.#sales);
     this.#renderTill();
   }
 
@@ -105,6 +107,7 @@ export class Till {
 
   #showSale(sale: StoredSale): void {
     [this.#itemInput.value, this.#amountInput.value] = [sale.item, formatAmount(sale.request.amount)];
+    this.#tipCheckbox.checked = sale.request.minAmount !== undefined;
     this.#selectSale(sale.request.reference);
   }
 
@@ -126,7 +129,8 @@ export class Till {
   async #createSale(): Promise<StoredSale> {
     this.#selectSale(undefined);
     const [item, amount, formVersion, secret] = [this.#itemInput.value.trim(), parseTypedAmount(this.#amountInput.value), this.#formVersion, createSecret()];
-    const request = this.devnet.createSaleRequest(this.payee, amount, await deriveReference(secret));
+    const tipFields = this.#tipCheckbox.checked && { minAmount: amount };
+    const request = { ...this.devnet.createSaleRequest(this.shop.address, amount, await deriveReference(secret)), ...tipFields };
     const sale = { item, request, secret, createdAtMillis: this.devnet.getTimeMillis() };
     await this.store.addSale(sale);
     await this.#loadSales();
@@ -136,11 +140,13 @@ export class Till {
 
   async #payWithTestCustomer(): Promise<void> {
     const { request } = this.#getSelectedSale() ?? (await this.#createSale());
+    const tipText = request.minAmount === undefined ? "" : getElement<HTMLInputElement>("tip").value;
+    const amount = request.amount + (/^[\s0.,]*$/.test(tipText) ? 0n : parseTypedAmount(tipText));
     this.#preparedReference = request.reference;
     this.#renderTill();
-    const customer = await this.faucet.createCustomer(request.amount);
+    const customer = await this.faucet.createCustomer(amount);
     // After an edit of the form, the sale is no longer the one that the cashier sees.
-    if (this.#selectedReference === request.reference) await this.#attachPayment(await this.devnet.signRequest(customer, 0n, request));
+    if (this.#selectedReference === request.reference) await this.#attachPayment(await this.devnet.signRequest(customer, 0n, { ...request, amount }));
   }
 
   async #payWithPastedText(): Promise<void> {
@@ -167,7 +173,7 @@ export class Till {
     const { balanceCheck } = this.watcher;
     if (this.#wasOffline && !balanceCheck.hasFailed && this.#errorText === NETWORK_ERROR_TEXT) this.#errorText = "";
     this.#wasOffline = balanceCheck.hasFailed;
-    const getStatus = (shown: StoredSale) => describeSale(shown, this.#resolver.getProgress(shown), balanceCheck, nowMillis);
+    const getStatus = (shown: StoredSale) => describeSale(shown, this.#resolver.getProgress(shown), this.watcher.getBalanceCheck(shown), nowMillis);
     const isPreparing = isOpen && this.#preparedReference === sale.request.reference;
     showStatus(getElement("sale-status"), isPreparing ? PREPARING_STATUS : sale ? getStatus(sale) : DRAFT_STATUS);
     setText(getElement("sale-summary"), sale ? formatSummary(sale) : "");
@@ -187,6 +193,9 @@ export class Till {
     for (const [id, isEnabled] of [["new-sale", true], ["pay", !sale || isOpen], ["submit-signed", isOpen], ["cancel", isCancellable]] as const) {
       getElement<HTMLButtonElement>(id).disabled = this.#isBusy || !isEnabled;
     }
+    getElement("tip-label").hidden = !isOpen || sale.request.minAmount === undefined;
+    getElement<HTMLButtonElement>("refund").disabled = this.#isBusy;
+    this.#refunds.showForm(sale);
     this.#list.showSales(this.#sales, this.#selectedReference, getStatus);
     this.#alerts.showAlerts(this.#sales, this.#selectedReference, getStatus);
   }

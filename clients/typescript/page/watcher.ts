@@ -1,6 +1,7 @@
 import { waitMillis } from "../src/http.js";
 import { type Client, NoPaymentError, type ReceivedPayment, encodePayment } from "../src/index.js";
-import { type BalanceCheck, computePaidAmount, isUnresolved } from "./status.js";
+import { computePaidAmount } from "./amounts.js";
+import { type BalanceCheck, isUnresolved } from "./status.js";
 import type { Store, StoredSale } from "./store.js";
 
 /** A browser opens six connections to one host, so one tab at a time keeps this many open, for WATCH_SLICE_MILLIS. */
@@ -14,7 +15,7 @@ const SEARCH_INTERVAL_MILLIS = 10_000;
 const SEARCH_SLICE_MILLIS = 10_000;
 const MAX_SEARCHED_SALES = 100;
 
-/** Returns the part of balance that no verified payment accounts for. Read balance before sales. */
+/** Returns the part of balance, which includes the refunds, that no verified payment accounts for. Read balance before sales. */
 export function computeUnverifiedAmount(balance: bigint, sales: StoredSale[]): bigint {
   return sales.reduce((rest, sale) => rest - computePaidAmount(sale), balance);
 }
@@ -35,8 +36,17 @@ export class Watcher {
   balanceCheck: BalanceCheck = { timeMillis: 0, durationMillis: 0, unverifiedAmount: 0n, hasFailed: false };
   #watched: { reference: string; controller: AbortController } | undefined;
   #search = { balance: -1n, endMillis: 0, isRunning: false };
+  /** The unverified amount of which all gateways have denied that it pays the sale with that reference. */
+  readonly #foreignAmounts = new Map<string, bigint>();
 
   constructor(private readonly client: Client, private readonly networkId: string, private readonly store: Store) {}
+
+  /** Returns balanceCheck without the money that is not for sale. */
+  getBalanceCheck({ request: { reference } }: StoredSale): BalanceCheck {
+    const { unverifiedAmount } = this.balanceCheck;
+    if ((this.#foreignAmounts.get(reference) ?? 0n) > unverifiedAmount) this.#foreignAmounts.set(reference, unverifiedAmount > 0n ? unverifiedAmount : 0n);
+    return { ...this.balanceCheck, unverifiedAmount: unverifiedAmount - (this.#foreignAmounts.get(reference) ?? 0n) };
+  }
 
   /** Replaces the watched sale. */
   watchSale(sale: StoredSale | undefined): void {
@@ -54,40 +64,44 @@ export class Watcher {
   }
 
   /** Starts a search of the newest sales for a part of balance that is unverified, and reports whether one has ended for that balance. */
-  searchSales(balance: bigint): boolean {
+  searchSales(balance: bigint, checkpoint: number): boolean {
     const search = this.#search;
     const hasEnded = search.balance === balance;
     if (!search.isRunning && (!hasEnded || performance.now() > search.endMillis + SEARCH_INTERVAL_MILLIS)) {
       search.isRunning = true;
-      void this.#runSearch(balance).catch(console.error).then(() => (this.#search = { balance, endMillis: performance.now(), isRunning: false }));
+      void this.#runSearch(balance, checkpoint).catch(console.error).then(() => (this.#search = { balance, endMillis: performance.now(), isRunning: false }));
     }
     return hasEnded;
   }
 
-  async #runSearch(balance: bigint): Promise<void> {
+  async #runSearch(balance: bigint, checkpoint: number): Promise<void> {
     const remainingSales = (await this.store.listSales()).slice(0, MAX_SEARCHED_SALES);
     remainingSales.sort((left, right) => Number(computePaidAmount(left) > 0n) - Number(computePaidAmount(right) > 0n));
-    while (remainingSales.length > 0) await navigator.locks.request("retry", () => this.#searchSlice(balance, remainingSales));
+    while (remainingSales.length > 0) await navigator.locks.request("retry", () => this.#searchSlice(balance, checkpoint, remainingSales));
   }
 
   /** Removes the sales that it has searched from remainingSales. */
-  async #searchSlice(balance: bigint, remainingSales: StoredSale[]): Promise<void> {
+  async #searchSlice(balance: bigint, checkpoint: number, remainingSales: StoredSale[]): Promise<void> {
     for (const endMillis = performance.now() + SEARCH_SLICE_MILLIS; remainingSales.length > 0 && performance.now() < endMillis; ) {
       const { request } = remainingSales.shift()!;
-      if (computeUnverifiedAmount(balance, await this.store.listSales()) <= 0n) continue;
-      await this.#storePayments(request, SEARCH_TIMEOUT_MILLIS + SEARCH_ROUND_TRIPS * this.balanceCheck.durationMillis);
+      const unverifiedAmount = computeUnverifiedAmount(balance, await this.store.listSales());
+      if (unverifiedAmount <= 0n) continue;
+      const timeoutMillis = SEARCH_TIMEOUT_MILLIS + SEARCH_ROUND_TRIPS * this.balanceCheck.durationMillis;
+      const isUnpaid = request.lastEpoch !== undefined && (await this.client.checkUnpaid({ ...request, minAmount: 1n }, checkpoint, { timeoutMillis }).then(() => true, () => false));
+      if (isUnpaid) this.#foreignAmounts.set(request.reference, unverifiedAmount);
+      else await this.#storePayments(request, timeoutMillis);
     }
   }
 
   /** After a failed write, the next watch or search gets the payment again. */
   async #storePayments(request: StoredSale["request"], timeoutMillis: number, signal?: AbortSignal): Promise<void> {
-    const onUnmatched = ({ payment, paymentId }: ReceivedPayment) => void this.store.addOtherAmount(payment.reference, paymentId, payment.amount).catch(console.error);
+    const onUnmatched = ({ payment, paymentId }: ReceivedPayment) => void this.store.addOtherAmount(payment, paymentId).catch(console.error);
     const onPayment = (received: ReceivedPayment) => void this.#storePayment(received).catch(console.error);
     await this.client.watchPayments(request, onPayment, { timeoutMillis, signal, fanout: FANOUT, onUnmatched }).catch(ignoreNoPayment);
   }
 
   async #storePayment({ payment, paymentId }: ReceivedPayment): Promise<void> {
-    await this.store.addWalletCoin(payment.reference, (sale) => {
+    await this.store.addWalletCoin(payment, (sale) => {
       // The resolver stores the outcome of the sale's own payment.
       if (sale.payment && `${encodePayment(this.networkId, sale.payment)}` === `${encodePayment(this.networkId, payment)}`) return undefined;
       return payment.ranged ? paymentId : `${payment.payer}/${payment.sequence}`;

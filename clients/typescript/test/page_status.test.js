@@ -9,7 +9,8 @@ import { pathToFileURL } from "node:url";
 const directory = mkdtempSync(join(tmpdir(), "voltra-page-"));
 cpSync(new URL("../../../internal/terminalpage/static/generated", import.meta.url), directory, { recursive: true });
 writeFileSync(join(directory, "package.json"), '{"type": "module"}');
-const { computePaidAmount, describeSale } = await import(pathToFileURL(join(directory, "page/status.js")));
+const { computePaidAmount, computeRefundableAmount, getPaymentKey } = await import(pathToFileURL(join(directory, "page/amounts.js")));
+const { describeSale } = await import(pathToFileURL(join(directory, "page/status.js")));
 rmSync(directory, { recursive: true });
 
 test("a sale with a refused payment is not paid only while the balance shows no other payment", () => {
@@ -30,5 +31,16 @@ test("a duplicate is no second payment, and another amount needs the cashier", (
   ]) {
     const { state, headline } = describeSale({ request, ...fields }, {}, {}, 0);
     assert.deepEqual([state, headline, computePaidAmount({ request, ...fields })], expected);
+  }
+});
+
+test("a tip counts once, and only a refusal frees the amount of a refund", () => {
+  const payment = { payer: "a", amount: 400n, expiresAt: 300, sequence: 0n, ranged: { lastEpoch: 9, nonce: 1 } };
+  const [paymentKey, first] = [getPaymentKey(payment), { ...payment, ranged: { lastEpoch: 9, nonce: 2 } }];
+  const sale = { request: { amount: 350n, minAmount: 350n }, payment, outcome: "duplicate", walletCoins: ["b"], walletPayments: { [getPaymentKey(first)]: first } };
+  assert.equal(computePaidAmount(sale), 400n);
+  for (const [outcome, ...expected] of [[undefined, "Refunding 1.00", 300n], ["final", "Refunded 1.00 of 4.00", 300n], ["refused", "Paid earlier", 400n]]) {
+    const refunded = { ...sale, refunds: [{ paymentKey, payment: { amount: 100n }, outcome }] };
+    assert.deepEqual([describeSale(refunded, {}, {}, 0).headline, computeRefundableAmount(refunded, first)], expected);
   }
 });

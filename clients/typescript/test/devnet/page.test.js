@@ -341,10 +341,10 @@ async function runWithNewShop(action) {
   await action(shop).finally(() => shop.context().close());
 }
 
-function payFromNewWallet(uri) {
+function payFromNewWallet(uri, ...flags) {
   const index = nextWalletIndex++;
   runVoltra("key", "create", `wallet-${index}.key`, "--test-wallet", `${index}`);
-  runVoltra("payment", "send", "--key", `wallet-${index}.key`, uri);
+  runVoltra("payment", "send", "--key", `wallet-${index}.key`, uri, ...flags);
 }
 
 test("a sale without an outcome hides neither another sale's payment nor unmatched money", () => runWithNewShop(async (shop) => {
@@ -466,16 +466,19 @@ test("a withdrawn request is said to stay payable, and a refund stays visible un
   await waitForText("#sale-alerts", "Paid 2 times", shop);
 }));
 
-test("neither Enter, a reload, another tab nor typing covers a paid sale", () => runWithNewShop(async (shop) => {
+test("neither a reload, another tab nor typing covers a paid sale, and Enter follows only a paid one", () => runWithNewShop(async (shop) => {
   await createSale("Scone", "2", shop);
   const uri = await shop.textContent("#uri");
   await shop.press("#amount", "Enter");
   payFromNewWallet(uri);
   await waitForState("sale-status", "final", shop);
-  await shop.press("#amount", "Enter");
   await shop.reload();
   for (const tab of [shop, await openPage(shop.context())]) await waitForState("sale-status", "final", tab);
   assert.deepEqual(await shop.locator("#sales .summary").allTextContents(), ["Scone · 2.00", "Flat white · 3.50"]);
+  await shop.press("#amount", "Enter");
+  await waitForText("#sale-status", "Waiting for the customer", shop);
+  await shop.press("#amount", "Enter");
+  assert.equal(await shop.locator("#sales li").count(), 3);
 
   await createSale("Bagel", "3", shop);
   const nextUri = await shop.textContent("#uri");
@@ -483,6 +486,89 @@ test("neither Enter, a reload, another tab nor typing covers a paid sale", () =>
   payFromNewWallet(nextUri);
   await waitForText("#sale-alerts", /^Earlier sale, Bagel · 3.00: Final/, shop);
 }));
+
+async function refundAmount(amount, target) {
+  await target.fill("#refund-amount", amount);
+  await target.click("#refund");
+}
+
+test("a sale takes a tip, and its refunds stay within the payment across tabs and a reload", () => runWithNewShop(async (shop) => {
+  await shop.check("#allows-tip");
+  await createSale("Latte", "3.50", shop);
+  await shop.click("#pay");
+  await waitForText("#sale-status", /^Final.*a tip of 0.50/, shop);
+  await createSale("Mocha", "3.50", shop);
+  payFromNewWallet(await shop.textContent("#uri"), "--amount", "5");
+  await waitForText("#sale-status", /^Final.*a tip of 1.50/, shop);
+  const customer = await Key.deriveTestWallet(nextWalletIndex - 1);
+  await refundAmount("5.01", shop);
+  await waitForText("#sale-error", "At most 5.00", shop);
+  await shop.route(isSubmission, (route) => route.fetch().then(() => route.abort()).catch(() => {}));
+  await refundAmount("1", shop);
+  await waitForText("#sale-status", "Refunding 1.00", shop);
+  await shop.reload();
+  await shop.unrouteAll({ behavior: "ignoreErrors" });
+  await waitForText("#sale-status", "Refunded 1.00 of 5.00", shop);
+  const tabs = [shop, await openPage(shop.context())];
+  for (const tab of tabs) await tab.fill("#refund-amount", "3");
+  await Promise.all(tabs.map((tab) => tab.evaluate(() => document.querySelector("#refund-form").requestSubmit())));
+  await waitForText("#sale-status", "Refunded 4.00 of 5.00", shop);
+  await waitForText("#balance", /^5.00$/, shop);
+  assert.equal((await client.getAccount(customer.address, 30_000)).balance, 99_900n);
+  assert.ok(await shop.isHidden("#unmatched-warning"));
+}));
+
+test("refunding the second payment of a sale removes its notice", () => runWithNewShop(async (shop) => {
+  const uri = await shop.textContent("#uri");
+  for (let count = 0; count < 2; count++) payFromNewWallet(uri);
+  await waitForText("#sale-alerts", "Paid 2 times", shop);
+  await shop.selectOption("#refunded-payment", { index: 1 });
+  await refundAmount("3.50", shop);
+  await waitForText("#sale-status[data-state=closed]", "Refunded 3.50 of 7.00", shop);
+  assert.equal(await shop.textContent("#sale-alerts"), "");
+}));
+
+test("a stray payment leaves a withdrawn sale withdrawn, and a late payment has its notice after a reload", () => runWithNewShop(async (shop) => {
+  await waitForText("#balance", "0.00", shop);
+  await createSale("Late", "1", shop);
+  const uri = await shop.textContent("#uri");
+  await createSale("Dropped", "2", shop);
+  await shop.click("#cancel");
+  payFromNewWallet(uri.replace(/amount=1.00&reference=\w+/, `amount=9.00&reference=${createReference()}`));
+  await waitForText("#unmatched-warning:visible", /^9.00 of it/, shop);
+  await waitForText("#sale-status", /^Withdrawn/, shop);
+  await shop.reload();
+  await shop.waitForSelector("#new-sale:enabled");
+  payFromNewWallet(uri);
+  await waitForText("#sale-alerts", /^Earlier sale, Late · 1.00: Final/, shop);
+}));
+
+test("the QR code fits a screen of 360 x 640", async () => {
+  const other = await openPage(await browser.newContext({ viewport: { width: 360, height: 640 } }));
+  for (const showCode of [() => other.waitForSelector("#qr"), () => createSale("Tea", "2", other)]) {
+    await showCode();
+    const { x, y, width, height } = await other.locator("#qr").boundingBox();
+    assert.ok(x >= 0 && x + width <= 360 && y >= 0 && y + height <= 640, `the code is at ${[x, y, width, height]}`);
+  }
+  await other.context().close();
+});
+
+test("a till of the SDK refunds through the shop's service", async (context) => {
+  const [payer, shopIndex] = [await Key.deriveTestWallet(nextWalletIndex++), nextWalletIndex++];
+  const request = { payee: (await Key.deriveTestWallet(shopIndex)).address, amount: 350n, reference: createReference(), expiresAt: Math.floor(Date.now() / 1000) + 60, lastEpoch: await client.computeLastEpoch(60) };
+  const sale = await payer.signPayment(network.id, request);
+  await client.submitPayment(sale, request);
+  runVoltra("key", "create", "chain.key", "--test-wallet", `${shopIndex}`);
+  runVoltra("refund-service", "add-till", "web", "--daily-limit", "3", "--output", "web.token");
+  const server = spawn(executable, ["refund-service", "run", "--json", "--key", "chain.key", "--listen", "127.0.0.1:0", "--devnet", devnetDirectory], { cwd: directory, stdio: ["ignore", "pipe", "ignore"] });
+  context.after(() => server.kill() && once(server, "exit"));
+  const service = { url: (await readManifest(server.stdout)).url, token: readFileSync(join(directory, "web.token"), "utf8").trim() };
+  for (const expectedRepeat of [false, true]) {
+    const { isVerified, isRepeat, payment } = await client.requestRefund(service, { sale, id: "1", amount: 200n });
+    assert.deepEqual([isVerified, isRepeat, payment.payee], [true, expectedRepeat, payer.address]);
+  }
+  for (const [amount, code] of [[151n, "refund_exceeds_sale"], [101n, "daily_limit_exceeded"]]) await assert.rejects(client.requestRefund(service, { sale, id: "2", amount }), { code });
+});
 
 test("a sale is final while any one validator is paused, and resolves after all were paused", async () => {
   const runWhilePaused = async (validators, action) => {

@@ -1,9 +1,10 @@
+import { computePaidAmount } from "./amounts.js";
 import { getElement, setText } from "./dom.js";
 import { formatSummary } from "./list.js";
-import { computePaidAmount, isRefundOwed } from "./status.js";
+import { isRefundOwed } from "./status.js";
 export class SaleAlerts {
     onSettle;
-    #coveredReferences = new Set();
+    #coveredReferences;
     #selectedReference;
     #shownText = "";
     constructor(onSettle) {
@@ -11,13 +12,14 @@ export class SaleAlerts {
     }
     showAlerts(sales, selectedReference, getStatus) {
         const paidSales = sales.filter((sale) => computePaidAmount(sale) > 0n);
+        const covered = (this.#coveredReferences ??= new Set(sales.filter((sale) => !paidSales.includes(sale)).map(({ request }) => request.reference)));
         if (this.#selectedReference && this.#selectedReference !== selectedReference) {
             for (const sale of paidSales)
-                this.#coveredReferences.delete(sale.request.reference);
-            this.#coveredReferences.add(this.#selectedReference);
+                covered.delete(sale.request.reference);
+            covered.add(this.#selectedReference);
         }
         this.#selectedReference = selectedReference;
-        const isCovered = ({ request }) => request.reference !== selectedReference && this.#coveredReferences.has(request.reference);
+        const isCovered = ({ request }) => request.reference !== selectedReference && covered.has(request.reference);
         const alerts = paidSales.filter((sale) => isRefundOwed(sale) || isCovered(sale)).map((sale) => ({ sale, status: getStatus(sale) }));
         const text = JSON.stringify(alerts.map(({ sale, status }) => [sale.request.reference, status]));
         if (text === this.#shownText)

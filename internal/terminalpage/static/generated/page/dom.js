@@ -1,6 +1,14 @@
-import { OutcomeUnknownError, RefusedError } from "../src/index.js";
+import { OutcomeUnknownError, RefusedError, parseAmount } from "../src/index.js";
 export const NETWORK_ERROR_TEXT = "The network does not answer, so the test customer sent no payment. Try again.";
 export class MessageError extends Error {
+}
+export function parseTypedAmount(text) {
+    try {
+        return parseAmount(text.trim().replace(",", ".").replace(/^\./, "0.").replace(/^(\d+)\.$/, "$1"));
+    }
+    catch {
+        throw new MessageError("Enter an amount above zero with at most two decimals, such as 3.50.");
+    }
 }
 export function getElement(id) {
     const element = document.querySelector(`#${id}`);

@@ -1,4 +1,5 @@
 import { formatAmount } from "../src/index.js";
+import { addRefunds, computePaidAmount, computeTip, countFinalPayments, listOtherAmounts, listPaidPayments } from "./amounts.js";
 const MAX_CHECK_AGE_MILLIS = 10_000;
 const CAUSE_TEXTS = {
     insufficient_funds: "The customer has insufficient funds.",
@@ -18,16 +19,16 @@ export function isPayable(sale, nowMillis) {
 export function isUnresolved(sale) {
     return sale.payment !== undefined && !sale.outcome;
 }
-export function countFinalPayments(sale) {
-    return Math.max((sale.walletCoins?.length ?? 0) + (sale.outcome === "final" ? 1 : 0), sale.outcome === "duplicate" ? 1 : 0);
-}
-export function listOtherAmounts(sale) {
-    return Object.values(sale.otherAmounts ?? {});
-}
-export function computePaidAmount(sale) {
-    return listOtherAmounts(sale).reduce((sum, amount) => sum + amount, BigInt(countFinalPayments(sale)) * sale.request.amount);
+const computeFinalRefunds = (sale) => addRefunds(sale, ({ outcome }) => outcome === "final");
+function hasRefundedExcess(sale) {
+    const { request, isCancelled } = sale;
+    const largestAmount = listPaidPayments(sale).reduce((largest, { amount }) => (amount > largest ? amount : largest), 0n);
+    const keptAmount = isCancelled ? 0n : request.minAmount === undefined ? request.amount : largestAmount;
+    return computeFinalRefunds(sale) > 0n && computePaidAmount(sale) - computeFinalRefunds(sale) <= keptAmount;
 }
 export function isRefundOwed(sale) {
+    if (hasRefundedExcess(sale))
+        return false;
     return countFinalPayments(sale) > (sale.settledCount ?? (sale.isCancelled ? 0 : 1)) || listOtherAmounts(sale).length > (sale.settledOtherCount ?? 0);
 }
 function describeCause(cause = "") {
@@ -66,7 +67,8 @@ function describePaidSale(sale) {
     const remark = isUnresolved(sale) ? " A second payment is not confirmed yet, and may be charged as well." : "";
     if (paidCount === 1 && !sale.isCancelled) {
         const status = describeOutcome(sale.walletCoins && sale.outcome !== "duplicate" ? { outcome: "final" } : sale);
-        return { ...status, detail: status.detail + remark };
+        const tipText = computeTip(sale) > 0n ? ` The payment includes a tip of ${formatAmount(computeTip(sale))}.` : "";
+        return { ...status, detail: status.detail + tipText + remark };
     }
     const [headline, advice] = paidCount > 1
         ? [`Paid ${paidCount} times`, "Hand over the goods once, and refund the other payments."]
@@ -96,11 +98,22 @@ function describeRequest(sale, check, nowMillis) {
     const remark = nowMillis < expiryMillis ? "A customer who has its code can still pay until it expires" : "One that a wallet sent in time can still arrive";
     return { state: "closed", headline: sale.isCancelled ? "Withdrawn" : "Request expired", detail: `The balance shows no payment for it so far. ${remark}, and Sales then shows that.` };
 }
+function describeRefunds(sale, paid) {
+    const [pendingAmount, refundedAmount, latest] = [addRefunds(sale, ({ outcome }) => !outcome), computeFinalRefunds(sale), sale.refunds?.at(-1)];
+    if (pendingAmount > 0n)
+        return { state: "pending", headline: `Refunding ${formatAmount(pendingAmount)}`, detail: "Not confirmed yet. Do not refund it in another way. The result appears by itself." };
+    const refusalText = latest?.outcome === "refused" ? ` The refund of ${formatAmount(latest.payment.amount)} was refused, and the customer has not received it.` : "";
+    if (refundedAmount === 0n)
+        return { ...paid, detail: paid.detail + refusalText };
+    const headline = `Refunded ${formatAmount(refundedAmount)} of ${formatAmount(computePaidAmount(sale))}`;
+    const remark = (isRefundOwed(sale) ? " A further refund is owed." : "") + (isUnresolved(sale) ? " A further payment is not confirmed yet, and may be charged as well." : "");
+    return { state: isRefundOwed(sale) ? "refund" : "closed", headline, detail: `Verified. The customer has received the refund.${refusalText}${remark}` };
+}
 export function describeSale(sale, progress, check, nowMillis) {
     if (sale.otherAmounts)
-        return describeOtherAmounts(sale);
+        return describeRefunds(sale, describeOtherAmounts(sale));
     if (countFinalPayments(sale) > 0)
-        return describePaidSale(sale);
+        return describeRefunds(sale, describePaidSale(sale));
     if (sale.outcome && (check.hasFailed || check.unverifiedAmount >= sale.request.amount)) {
         return { state: "unknown", headline: "Cannot check", detail: `${describeOutcome(sale).detail} But the customer's wallet may have sent another. Ask for its receipt before you charge again.` };
     }

@@ -1,3 +1,4 @@
+import { getPaymentKey } from "./amounts.js";
 import { createSeed } from "./seed.js";
 const DATABASE_VERSION = 1;
 function awaitRequest(request) {
@@ -5,6 +6,9 @@ function awaitRequest(request) {
         request.onsuccess = () => resolve(request.result);
         request.onerror = () => reject(request.error);
     });
+}
+function addWalletPayment(sale, payment) {
+    return { ...sale, walletPayments: { ...sale.walletPayments, [getPaymentKey(payment)]: payment } };
 }
 export class Store {
     database;
@@ -34,16 +38,21 @@ export class Store {
         this.#announceChange();
         return updated;
     }
-    async addWalletCoin(reference, getCoin) {
-        await this.#updateRecord("sales", reference, (sale) => {
+    async addWalletCoin(payment, getCoin) {
+        await this.#updateRecord("sales", payment.reference, (sale) => {
             const coin = getCoin(sale);
-            return coin ? { ...sale, walletCoins: [...new Set([...(sale.walletCoins ?? []), coin])] } : sale;
+            return coin ? { ...addWalletPayment(sale, payment), walletCoins: [...new Set([...(sale.walletCoins ?? []), coin])] } : sale;
         });
         this.#announceChange();
     }
-    async addOtherAmount(reference, paymentId, amount) {
-        await this.#updateRecord("sales", reference, (sale) => ({ ...sale, otherAmounts: { ...sale.otherAmounts, [paymentId]: amount } }));
+    async addOtherAmount(payment, paymentId) {
+        await this.#updateRecord("sales", payment.reference, (sale) => ({ ...addWalletPayment(sale, payment), otherAmounts: { ...sale.otherAmounts, [paymentId]: payment.amount } }));
         this.#announceChange();
+    }
+    async updateRefunds(reference, getRefunds) {
+        const updated = await this.#updateRecord("sales", reference, (sale) => ({ ...sale, refunds: getRefunds(sale) }));
+        this.#announceChange();
+        return updated;
     }
     async settleSale(reference, settledCount, settledOtherCount) {
         await this.#updateRecord("sales", reference, (sale) => ({ ...sale, settledCount, settledOtherCount }));

@@ -1,21 +1,15 @@
-import { SaleMismatchError, createSecret, deriveReference, formatAmount, formatRequest, parseAmount, parsePayment } from "../src/index.js";
+import { SaleMismatchError, createSecret, deriveReference, formatAmount, formatRequest, parsePayment } from "../src/index.js";
 import { checkSale, hasValidSignature } from "../src/payment.js";
 import { SaleAlerts } from "./alerts.js";
-import { MessageError, NETWORK_ERROR_TEXT, describeError, getElement, setText, showStatus } from "./dom.js";
+import { computePaidAmount, countFinalPayments, listOtherAmounts } from "./amounts.js";
+import { MessageError, NETWORK_ERROR_TEXT, describeError, getElement, parseTypedAmount, setText, showStatus } from "./dom.js";
 import { SaleList, formatSummary } from "./list.js";
+import { Refunds } from "./refunds.js";
 import { Resolver } from "./resolver.js";
-import { countFinalPayments, describeSale, isPayable, isUnresolved, listOtherAmounts } from "./status.js";
+import { describeSale, isPayable, isUnresolved } from "./status.js";
 const RENDER_INTERVAL_MILLIS = 500;
 const DRAFT_STATUS = { state: "idle", headline: "No request yet", detail: "Press New sale to show its code." };
 const PREPARING_STATUS = { state: "pending", headline: "Preparing a test customer", detail: "" };
-function parseTypedAmount(text) {
-    try {
-        return parseAmount(text.trim().replace(",", ".").replace(/^\./, "0.").replace(/^(\d+)\.$/, "$1"));
-    }
-    catch {
-        throw new MessageError("Enter an amount above zero with at most two decimals, such as 3.50.");
-    }
-}
 function parsePastedPayment(text, sale) {
     try {
         const payment = parsePayment(text);
@@ -32,10 +26,12 @@ export class Till {
     store;
     watcher;
     faucet;
-    payee;
+    shop;
     #itemInput = getElement("item");
     #amountInput = getElement("amount");
+    #tipCheckbox = getElement("allows-tip");
     #resolver;
+    #refunds;
     #list;
     #alerts = new SaleAlerts((sale) => void this.#runAction(() => this.store.settleSale(sale.request.reference, countFinalPayments(sale), listOtherAmounts(sale).length)));
     #sales = [];
@@ -46,12 +42,13 @@ export class Till {
     #isBusy = false;
     #errorText = "";
     #wasOffline = false;
-    constructor(devnet, store, watcher, faucet, payee) {
+    constructor(devnet, store, watcher, faucet, shop) {
         this.devnet = devnet;
         this.store = store;
         this.watcher = watcher;
         this.faucet = faucet;
-        this.payee = payee;
+        this.shop = shop;
+        this.#refunds = new Refunds(devnet, store, shop);
         this.#resolver = new Resolver(devnet, store, () => this.#renderTill());
         this.#list = new SaleList((sale) => this.#showSale(sale), () => this.#renderTill());
     }
@@ -66,7 +63,8 @@ export class Till {
         getElement("sale-form").addEventListener("input", () => this.#selectSale(undefined));
         for (const input of [this.#itemInput, this.#amountInput]) {
             input.addEventListener("keydown", (event) => {
-                if (event.key === "Enter" && this.#selectedReference)
+                const shown = this.#getSelectedSale();
+                if (event.key === "Enter" && shown && (event.repeat || computePaidAmount(shown) === 0n))
                     event.preventDefault();
             });
         }
@@ -78,6 +76,10 @@ export class Till {
             event.preventDefault();
             void this.#runAction(() => this.#createSale());
         });
+        getElement("refund-form").addEventListener("submit", (event) => {
+            event.preventDefault();
+            void this.#runAction(() => this.#refunds.addRefund(this.#getSelectedSale()));
+        });
         getElement("pay").addEventListener("click", () => this.#runAction(() => this.#payWithTestCustomer()));
         getElement("submit-signed").addEventListener("click", () => this.#runAction(() => this.#payWithPastedText()));
         getElement("cancel").addEventListener("click", () => this.#runAction(() => this.#cancelSale()));
@@ -87,6 +89,7 @@ export class Till {
     async #loadSales() {
         this.#sales = await this.store.listSales();
         this.#resolver.updateRuns(this.#sales, this.#lastPaidReference);
+        this.#refunds.updateRuns(this.#sales);
         this.#renderTill();
     }
     #getSelectedSale() {
@@ -100,6 +103,7 @@ export class Till {
     }
     #showSale(sale) {
         [this.#itemInput.value, this.#amountInput.value] = [sale.item, formatAmount(sale.request.amount)];
+        this.#tipCheckbox.checked = sale.request.minAmount !== undefined;
         this.#selectSale(sale.request.reference);
     }
     async #runAction(action) {
@@ -121,7 +125,8 @@ export class Till {
     async #createSale() {
         this.#selectSale(undefined);
         const [item, amount, formVersion, secret] = [this.#itemInput.value.trim(), parseTypedAmount(this.#amountInput.value), this.#formVersion, createSecret()];
-        const request = this.devnet.createSaleRequest(this.payee, amount, await deriveReference(secret));
+        const tipFields = this.#tipCheckbox.checked && { minAmount: amount };
+        const request = { ...this.devnet.createSaleRequest(this.shop.address, amount, await deriveReference(secret)), ...tipFields };
         const sale = { item, request, secret, createdAtMillis: this.devnet.getTimeMillis() };
         await this.store.addSale(sale);
         await this.#loadSales();
@@ -131,11 +136,13 @@ export class Till {
     }
     async #payWithTestCustomer() {
         const { request } = this.#getSelectedSale() ?? (await this.#createSale());
+        const tipText = request.minAmount === undefined ? "" : getElement("tip").value;
+        const amount = request.amount + (/^[\s0.,]*$/.test(tipText) ? 0n : parseTypedAmount(tipText));
         this.#preparedReference = request.reference;
         this.#renderTill();
-        const customer = await this.faucet.createCustomer(request.amount);
+        const customer = await this.faucet.createCustomer(amount);
         if (this.#selectedReference === request.reference)
-            await this.#attachPayment(await this.devnet.signRequest(customer, 0n, request));
+            await this.#attachPayment(await this.devnet.signRequest(customer, 0n, { ...request, amount }));
     }
     async #payWithPastedText() {
         const payment = parsePastedPayment(getElement("signed-payment").value, this.#getSelectedSale());
@@ -160,7 +167,7 @@ export class Till {
         if (this.#wasOffline && !balanceCheck.hasFailed && this.#errorText === NETWORK_ERROR_TEXT)
             this.#errorText = "";
         this.#wasOffline = balanceCheck.hasFailed;
-        const getStatus = (shown) => describeSale(shown, this.#resolver.getProgress(shown), balanceCheck, nowMillis);
+        const getStatus = (shown) => describeSale(shown, this.#resolver.getProgress(shown), this.watcher.getBalanceCheck(shown), nowMillis);
         const isPreparing = isOpen && this.#preparedReference === sale.request.reference;
         showStatus(getElement("sale-status"), isPreparing ? PREPARING_STATUS : sale ? getStatus(sale) : DRAFT_STATUS);
         setText(getElement("sale-summary"), sale ? formatSummary(sale) : "");
@@ -178,6 +185,9 @@ export class Till {
         for (const [id, isEnabled] of [["new-sale", true], ["pay", !sale || isOpen], ["submit-signed", isOpen], ["cancel", isCancellable]]) {
             getElement(id).disabled = this.#isBusy || !isEnabled;
         }
+        getElement("tip-label").hidden = !isOpen || sale.request.minAmount === undefined;
+        getElement("refund").disabled = this.#isBusy;
+        this.#refunds.showForm(sale);
         this.#list.showSales(this.#sales, this.#selectedReference, getStatus);
         this.#alerts.showAlerts(this.#sales, this.#selectedReference, getStatus);
     }

@@ -1,6 +1,7 @@
 import { waitMillis } from "../src/http.js";
 import { NoPaymentError, encodePayment } from "../src/index.js";
-import { computePaidAmount, isUnresolved } from "./status.js";
+import { computePaidAmount } from "./amounts.js";
+import { isUnresolved } from "./status.js";
 const FANOUT = 2;
 const WATCH_SLICE_MILLIS = 10_000;
 const SEARCH_TIMEOUT_MILLIS = 400;
@@ -27,10 +28,17 @@ export class Watcher {
     balanceCheck = { timeMillis: 0, durationMillis: 0, unverifiedAmount: 0n, hasFailed: false };
     #watched;
     #search = { balance: -1n, endMillis: 0, isRunning: false };
+    #foreignAmounts = new Map();
     constructor(client, networkId, store) {
         this.client = client;
         this.networkId = networkId;
         this.store = store;
+    }
+    getBalanceCheck({ request: { reference } }) {
+        const { unverifiedAmount } = this.balanceCheck;
+        if ((this.#foreignAmounts.get(reference) ?? 0n) > unverifiedAmount)
+            this.#foreignAmounts.set(reference, unverifiedAmount > 0n ? unverifiedAmount : 0n);
+        return { ...this.balanceCheck, unverifiedAmount: unverifiedAmount - (this.#foreignAmounts.get(reference) ?? 0n) };
     }
     watchSale(sale) {
         if (this.#watched?.reference === sale?.request.reference)
@@ -46,36 +54,42 @@ export class Watcher {
             await navigator.locks.request("watch", { signal }, () => Promise.all([watchSlice(), waitMillis(WATCH_SLICE_MILLIS, signal)])).catch(ignoreNoPayment);
         }
     }
-    searchSales(balance) {
+    searchSales(balance, checkpoint) {
         const search = this.#search;
         const hasEnded = search.balance === balance;
         if (!search.isRunning && (!hasEnded || performance.now() > search.endMillis + SEARCH_INTERVAL_MILLIS)) {
             search.isRunning = true;
-            void this.#runSearch(balance).catch(console.error).then(() => (this.#search = { balance, endMillis: performance.now(), isRunning: false }));
+            void this.#runSearch(balance, checkpoint).catch(console.error).then(() => (this.#search = { balance, endMillis: performance.now(), isRunning: false }));
         }
         return hasEnded;
     }
-    async #runSearch(balance) {
+    async #runSearch(balance, checkpoint) {
         const remainingSales = (await this.store.listSales()).slice(0, MAX_SEARCHED_SALES);
         remainingSales.sort((left, right) => Number(computePaidAmount(left) > 0n) - Number(computePaidAmount(right) > 0n));
         while (remainingSales.length > 0)
-            await navigator.locks.request("retry", () => this.#searchSlice(balance, remainingSales));
+            await navigator.locks.request("retry", () => this.#searchSlice(balance, checkpoint, remainingSales));
     }
-    async #searchSlice(balance, remainingSales) {
+    async #searchSlice(balance, checkpoint, remainingSales) {
         for (const endMillis = performance.now() + SEARCH_SLICE_MILLIS; remainingSales.length > 0 && performance.now() < endMillis;) {
             const { request } = remainingSales.shift();
-            if (computeUnverifiedAmount(balance, await this.store.listSales()) <= 0n)
+            const unverifiedAmount = computeUnverifiedAmount(balance, await this.store.listSales());
+            if (unverifiedAmount <= 0n)
                 continue;
-            await this.#storePayments(request, SEARCH_TIMEOUT_MILLIS + SEARCH_ROUND_TRIPS * this.balanceCheck.durationMillis);
+            const timeoutMillis = SEARCH_TIMEOUT_MILLIS + SEARCH_ROUND_TRIPS * this.balanceCheck.durationMillis;
+            const isUnpaid = request.lastEpoch !== undefined && (await this.client.checkUnpaid({ ...request, minAmount: 1n }, checkpoint, { timeoutMillis }).then(() => true, () => false));
+            if (isUnpaid)
+                this.#foreignAmounts.set(request.reference, unverifiedAmount);
+            else
+                await this.#storePayments(request, timeoutMillis);
         }
     }
     async #storePayments(request, timeoutMillis, signal) {
-        const onUnmatched = ({ payment, paymentId }) => void this.store.addOtherAmount(payment.reference, paymentId, payment.amount).catch(console.error);
+        const onUnmatched = ({ payment, paymentId }) => void this.store.addOtherAmount(payment, paymentId).catch(console.error);
         const onPayment = (received) => void this.#storePayment(received).catch(console.error);
         await this.client.watchPayments(request, onPayment, { timeoutMillis, signal, fanout: FANOUT, onUnmatched }).catch(ignoreNoPayment);
     }
     async #storePayment({ payment, paymentId }) {
-        await this.store.addWalletCoin(payment.reference, (sale) => {
+        await this.store.addWalletCoin(payment, (sale) => {
             if (sale.payment && `${encodePayment(this.networkId, sale.payment)}` === `${encodePayment(this.networkId, payment)}`)
                 return undefined;
             return payment.ranged ? paymentId : `${payment.payer}/${payment.sequence}`;

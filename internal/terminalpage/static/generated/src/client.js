@@ -64,7 +64,6 @@ export class Client {
         return lifetimeSeconds > MAX_RANGED_LIFETIME_SECONDS ? undefined : computeLastEpoch((await this.getLatestCheckpoint(options)).number, lifetimeSeconds);
     }
     async renewRequest(previous, lifetimeSeconds, options = {}) {
-        const [reader, verifier] = [new SaleReader(this.#context, previous), new ClaimVerifier(this.#context, this.#waitHistory.proofQueues, previous)];
         const { expiresAt, lastEpoch } = previous;
         if (typeof lifetimeSeconds !== "number" || !(lifetimeSeconds >= 0) || (lastEpoch !== undefined && lifetimeSeconds > MAX_RANGED_LIFETIME_SECONDS)) {
             throw new RangeError(`lifetimeSeconds must be a number of at least 0, and at most ${MAX_RANGED_LIFETIME_SECONDS} for a request with lastEpoch`);
@@ -72,9 +71,13 @@ export class Client {
         if (!(expiresAt > 0) || previous.isReusable)
             throw new RangeError("the request has no expiresAt, so it stays payable and needs no renewal");
         const number = await awaitRequestClosed(this.#createReader(options), expiresAt);
-        const payable = lastEpoch === undefined ? undefined : { first: Math.max(lastEpoch - MAX_LIFETIME_EPOCHS, 1), last: Math.min(number, lastEpoch) };
-        await runWithTimeout(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS, options.signal, (signal) => checkUnpaid(this.#context.ranking.gateways, reader, verifier, payable, signal));
-        return { ...previous, expiresAt: Math.floor(Date.now() / 1000 + lifetimeSeconds) + 1, ...(payable && { lastEpoch: computeLastEpoch(number, lifetimeSeconds) }) };
+        await this.checkUnpaid(previous, number, options);
+        return { ...previous, expiresAt: Math.floor(Date.now() / 1000 + lifetimeSeconds) + 1, ...(lastEpoch !== undefined && { lastEpoch: computeLastEpoch(number, lifetimeSeconds) }) };
+    }
+    async checkUnpaid(sale, checkpoint, { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal } = {}) {
+        const [reader, verifier, { lastEpoch }] = [new SaleReader(this.#context, sale), new ClaimVerifier(this.#context, this.#waitHistory.proofQueues, sale), sale];
+        const payable = lastEpoch === undefined ? undefined : { first: Math.max(lastEpoch - MAX_LIFETIME_EPOCHS, 1), last: Math.min(checkpoint, lastEpoch) };
+        await runWithTimeout(timeoutMillis, signal, (querySignal) => checkUnpaid(this.#context.ranking.gateways, reader, verifier, payable, querySignal));
     }
     async beginSale(options = {}) {
         return beginSale(this.#context, this.#createReader({ ...options, timeoutMillis: options.timeoutMillis ?? 2 * DEFAULT_TIMEOUT_MILLIS }));
