@@ -2,6 +2,7 @@ package certifier
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/agreement"
@@ -99,6 +100,7 @@ func (c *Certifier) RecordCheckpoint(previous *ledger.Header, certificate *agree
 	}
 	c.applied = certificate.Epoch
 	c.seeds[c.applied+protocol.LiveEpochCount] = &seed{certificate: certificate, header: previous.Encode(), time: time.UnixMilli(int64(previous.TimeMillis))}
+	c.unsigned = slices.DeleteFunc(c.unsigned, func(batch *batchState) bool { return !c.isLive(batch.Epoch) })
 	maps.DeleteFunc(c.seeds, func(epoch uint64, _ *seed) bool { return !c.isServed(epoch) })
 	maps.DeleteFunc(c.lanes, func(key laneKey, state *laneState) bool {
 		if !c.isLive(key.epoch) {

@@ -201,9 +201,11 @@ func TestAggregatorLimitsEachGatewayAndMember(t *testing.T) {
 		n.certifiers[aggregator].HandleMessage(n.now, state.committee[191], EncodeStatement(0, &subject, batchcert.Group{Signatures: []batchcert.Signature{{Position: 191}}}))
 	}
 	require.LessOrEqual(t, len(n.certifiers[aggregator].findLane(state.laneKey).aggregations), n.members.MaxEpochBatches+1)
+	n.addBatch(1) // A validator that only follows never signs it.
 	for range 2 + maxLagEpochs {
 		n.applyCheckpoint()
 	}
+	require.Empty(t, n.certifiers[state.committee[0]].unsigned)
 	require.Empty(t, n.certifiers[aggregator].lanes)
 }
 

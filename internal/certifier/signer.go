@@ -67,9 +67,6 @@ func (c *Certifier) updatePending(batch *batchState) (isSignable bool) {
 // SignBatches sends a statement about each batch with new final entries. The caller has logged the decisions (R4).
 func (c *Certifier) SignBatches() {
 	c.unsigned = slices.DeleteFunc(c.unsigned, func(batch *batchState) bool {
-		if !c.isLive(batch.Epoch) {
-			return true
-		}
 		if c.updatePending(batch) && len(batch.pending) < batch.signedCount {
 			batch.signedCount = len(batch.pending)
 			signature := batchcert.Signature{
