@@ -131,15 +131,8 @@ func (c *Certifier) answerRequests(now time.Time, state *laneState, subject *bat
 	}
 	batch.waiting = slices.DeleteFunc(batch.waiting, func(waiting waitingRequest) bool { return len(waiting.indexes) == 0 })
 	for index := range selections {
-		for number, message := range encodeAnswers(state.lane, subject, batch.listGroups(&selections[index]), c.config.MaxMessageBytes) {
+		for _, message := range encodeAnswers(state.lane, subject, batch.listGroups(&selections[index]), c.config.MaxMessageBytes) {
 			c.config.Actions.Send(message, recipients[index]...)
-			if ExperimentPadding != "" {
-				padding := slices.Clone(message)
-				padding[1] ^= 0x40 // an epoch that nobody serves
-				for range 1 + number%2 {
-					c.config.Actions.Send(padding, recipients[index]...)
-				}
-			}
 		}
 	}
 }

@@ -175,9 +175,6 @@ func (c *Certifier) verifyAnswers(current *fetch, minCount int) (hasChanged bool
 	if len(signatures) == 0 || len(current.statements)+len(signatures) < minCount {
 		return false
 	}
-	if ExperimentPadding != "" {
-		protocol.VerifyStrictly(c.config.Keyring, slices.Concat(signatures, signatures[:len(signatures)/2])...)
-	}
 	areAllValid := protocol.VerifyStrictly(c.config.Keyring, signatures...)
 	for offset, statements := range chosen {
 		if len(statements) > 0 && !areAllValid && !protocol.VerifyStrictly(c.config.Keyring, signatures[ends[offset]-len(statements):ends[offset]]...) {

@@ -75,9 +75,6 @@ func (c *Certifier) SignBatches() {
 			}
 			statement := batchcert.Group{Excluded: batch.pending, Signatures: []batchcert.Signature{signature}}
 			c.config.Actions.SendAfterSync(EncodeStatement(batch.lane.lane, &batch.subject, statement), batch.lane.aggregators...)
-			if ExperimentPadding != "" { // 220 more signers, at other receivers so that they share no datagram
-				c.config.Actions.SendAfterSync(EncodeStatement(batch.lane.lane, &batch.subject, statement), ListAggregators(c.config.Members, batch.Epoch, batch.lane.lane+8)...)
-			}
 		}
 		return batch.signedCount == 0
 	})

@@ -225,7 +225,7 @@ func (g *Gateway) prefetchPending() {
 // AnswerSettled replies, ahead of the next Tick, to the requests that an outcome has completed.
 func (g *Gateway) AnswerSettled(now time.Time) {
 	for _, tracked := range g.tracked {
-		if tracked.hasOutcome() || certifier.ExperimentClaim != "" && tracked.ticket != nil && tracked.ticket.IsComplete() {
+		if tracked.hasOutcome() {
 			g.answerRequests(now, tracked)
 			g.answerShared(now, tracked)
 		}

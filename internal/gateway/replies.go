@@ -85,12 +85,6 @@ func (g *Gateway) answerRequest(now time.Time, tracked *trackedPayment, waiting 
 			reply.Attestations, reply.Outcome.Epoch = g.collector.CompleteCollection(waiting.attested, reply.Outcome)
 			isComplete = reply.Attestations != nil
 		}
-	} else if ticket := tracked.ticket; certifier.ExperimentClaim != "" && ticket != nil && ticket.IsComplete() && !waiting.terminal.Clock.IsZero() {
-		if reply.BatchCertificate = ticket.BuildCertificate(waiting.terminal); reply.BatchCertificate != nil {
-			reply.Outcome.Status, reply.Outcome.Epoch, reply.IsContested = payment.StatusFinal, ticket.Entry.Epoch, false
-			g.onReply(reply)
-			return true
-		}
 	} else if waiting.isFollowUp {
 		reply.IsAbandoned = g.isAbandoned(now, tracked) && !g.isInHistory(tracked.candidate)
 	}

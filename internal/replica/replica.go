@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"voltra.dev/voltra/internal/accounting"
 	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/broadcast"
@@ -180,16 +179,7 @@ func (r *Replica) composePackages(now time.Time) {
 	}, r.header.Number)
 	r.reads = r.newReadMonitor(now)
 	r.certifier = certifier.New(certifier.Config{
-		Members: members, Self: config.Self, Keyring: config.Keyring, Actions: actions, MaxMessageBytes: config.MaxMessageBytes, IsFinal: func(epoch uint64, entry *lane.Payment) bool {
-			if claim := certifier.ExperimentClaim; claim == "3" || claim == "4" {
-				for _, listed := range r.voter.ListEntries(nil, entry) {
-					if listed.Payment == entry && int(listed.Confidence) >= int(claim[0]-'0') && r.tracker.CheckPayment(entry)&^accounting.SequenceGap == 0 {
-						return true
-					}
-				}
-			}
-			return r.tracker.IsFinalIn(epoch, entry)
-		},
+		Members: members, Self: config.Self, Keyring: config.Keyring, Actions: actions, MaxMessageBytes: config.MaxMessageBytes, IsFinal: r.tracker.IsFinalIn,
 	}, r.header.Number)
 	shared := gateway.Config{
 		Activity: &payerchain.Activity{}, Certifier: r.certifier,
