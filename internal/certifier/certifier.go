@@ -36,6 +36,8 @@ type Certifier struct {
 	rule       params.CommitteeRule
 	thresholds []params.AttestationThreshold
 	applied    uint64
+	// endedEpoch is the latest applied boundary, or 0.
+	endedEpoch uint64
 	lanes      map[laneKey]*laneState
 	seeds      map[uint64]*seed // by the epoch that uses it
 	// hasForged marks the validators that have sent an invalid signature, which fails a whole batch verification.
@@ -99,7 +101,13 @@ func (c *Certifier) RecordCheckpoint(previous *ledger.Header, certificate *agree
 		return
 	}
 	c.applied = certificate.Epoch
-	c.seeds[c.applied+protocol.LiveEpochCount] = &seed{certificate: certificate, header: previous.Encode(), time: time.UnixMilli(int64(previous.TimeMillis))}
+	// Terminals accept only a seed of their latest configuration.
+	if epoch := c.applied + protocol.LiveEpochCount; previous.BoundaryNumber == 0 || epoch <= previous.BoundaryNumber {
+		c.seeds[epoch] = &seed{certificate: certificate, header: previous.Encode(), time: time.UnixMilli(int64(previous.TimeMillis))}
+	}
+	if c.applied == previous.BoundaryNumber {
+		c.endedEpoch = c.applied
+	}
 	c.unsigned = slices.DeleteFunc(c.unsigned, func(batch *batchState) bool { return !c.isLive(batch.Epoch) })
 	maps.DeleteFunc(c.seeds, func(epoch uint64, _ *seed) bool { return !c.isServed(epoch) })
 	maps.DeleteFunc(c.lanes, func(key laneKey, state *laneState) bool {

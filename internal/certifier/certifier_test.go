@@ -90,6 +90,19 @@ func TestSeedIsOfferedOnlyToATerminalThatAcceptsIt(t *testing.T) {
 	require.True(t, ticket.CanServe(Terminal{attestors, n.now.Add(10 * time.Minute)}))
 }
 
+func TestNoSeedOutlastsItsConfiguration(t *testing.T) {
+	n := newNetwork(t)
+	ticket, gateway := n.addBatch(1)[0], n.certifiers[testGateway]
+	n.header.UpgradeNumber, n.header.BoundaryNumber = 1, testEpoch
+	n.applyCheckpoint()
+	require.True(t, ticket.CanServe(Terminal{n.order.GetAttestors(), n.now}))
+	n.applyCheckpoint()
+	require.False(t, ticket.CanServe(Terminal{n.order.GetAttestors(), n.now}))
+	n.header.BoundaryNumber = 0
+	n.applyCheckpoint()
+	require.Equal(t, []uint64{testEpoch, testEpoch + 3}, slices.Sorted(maps.Keys(gateway.seeds)))
+}
+
 func TestFaultyMembersDelayNoCertificate(t *testing.T) {
 	n := newNetwork(t)
 	n.editMessage = func(from, to protocol.ValidatorIndex, payload []byte) []byte {

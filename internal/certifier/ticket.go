@@ -88,7 +88,7 @@ func (t *Ticket) CanServe(terminal Terminal) bool { return t.selectVotes(termina
 // selectVotes returns the fewest commit votes that prove the seed to terminal, or nil.
 func (t *Ticket) selectVotes(terminal Terminal) []batchcert.Vote {
 	source, thresholds := t.batch.lane.seed, t.certifier.thresholds
-	if terminal.Clock.Sub(source.time).Abs() > batchcert.SeedLifetime/2 {
+	if terminal.Clock.Sub(source.time).Abs() > batchcert.SeedLifetime/2 || t.Entry.Epoch <= t.certifier.endedEpoch {
 		return nil
 	}
 	votes, hasVoted := make([]batchcert.Vote, 0, len(terminal.Attestors)), make([]bool, len(terminal.Attestors))

@@ -83,8 +83,8 @@ func (n *certificateNetwork) buildVector(name string, isValid bool, edit func(*c
 			Lane: 5, LeafCount: 5, LeafIndex: 2, Path: tree.GetPath(2), Header: n.header.Encode(), View: 1, Seed: protocol.Hash{9},
 			Groups: []batchcert.Group{{}, {Excluded: []uint16{1, 3}}},
 		},
-		vector: certificateVector{Name: name, IsValid: isValid, PaymentID: ids[2], Status: payment.StatusFinal, Epoch: 12, ClockMillis: int64(n.header.TimeMillis)},
-		phase:  agreement.PhaseCommit, subject: batchcert.Subject{Epoch: 12, LeafCount: 5, Root: tree.GetRoot()}, editSigned: func() {},
+		vector: certificateVector{Name: name, IsValid: isValid, PaymentID: ids[2], Status: payment.StatusFinal, Epoch: 4096, ClockMillis: int64(n.header.TimeMillis)},
+		phase:  agreement.PhaseCommit, subject: batchcert.Subject{Epoch: 4096, LeafCount: 5, Root: tree.GetRoot()}, editSigned: func() {},
 	}
 	for _, attestor := range n.order.GetPrefix(30) {
 		d.Votes = append(d.Votes, batchcert.Vote{Validator: attestor})

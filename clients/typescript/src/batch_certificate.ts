@@ -95,7 +95,7 @@ async function listStatements({ networkId, validatorCount }: Configuration, clai
 
 /** Reports whether encoded proves claim, with its exact epoch. It throws a RangeError if encoded is malformed. */
 export async function verifyBatchCertificate(terminal: Terminal, claim: Claim, encoded: Bytes): Promise<boolean> {
-  if (claim.status !== "final" || claim.epoch < 0) return false;
+  if (claim.status !== "final" || !Number.isSafeInteger(claim.epoch) || claim.epoch < 0) return false;
   const certificate = decodeCertificate(encoded);
   const [votes, statements] = await Promise.all([listSeedVotes(terminal, certificate), listStatements(terminal.configuration, claim, certificate)]);
   return votes !== undefined && statements !== undefined && terminal.configuration.verifySignatures([...votes, ...statements]);

@@ -37,6 +37,7 @@ export function encodeText(text: string): Bytes {
 }
 
 export function encodeUint64(value: bigint): Bytes {
+  if (BigInt.asUintN(64, value) !== value) throw new RangeError(`${value} is outside the range of an unsigned 64-bit integer`);
   const bytes = new Uint8Array(8);
   new DataView(bytes.buffer).setBigUint64(0, value);
   return bytes;

@@ -254,7 +254,7 @@ export class Submission {
       this.#recordNotices(body);
       return { kind: "pending", detail: "the payment is pending" };
     }
-    if (body.payment_id !== paymentId || (status !== "final" && status !== "refused" && status !== "duplicate") || typeof epoch !== "number" || typeof attestations !== "string") {
+    if (body.payment_id !== paymentId || (status !== "final" && status !== "refused" && status !== "duplicate") || typeof epoch !== "number" || !Number.isSafeInteger(epoch) || typeof attestations !== "string") {
       return { kind: "failed", detail: "the response is malformed" };
     }
     const value: Outcome = { paymentId, status, epoch, reason: sanitizeCode(body.reason), gateway };

@@ -3,6 +3,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { encodeAttestors } from "../dist/attestation.js";
 import { computeCommitteeRule, drawCommittee, isBatchCertificate, verifyBatchCertificate } from "../dist/batch_certificate.js";
+import { encodeUint64 } from "../dist/bytes.js";
 import { Configuration } from "../dist/configuration.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../testdata/batch_certificate_vectors.json", import.meta.url), "utf8"));
@@ -23,6 +24,13 @@ test("batch certificates have the published verdicts", async () => {
     assert.ok(isBatchCertificate(decodeBytes(vector.attestations, "base64")));
     assert.equal(await verifyVector(vector), vector.valid, vector.name);
   }
+});
+
+test("an epoch that equals the signed one modulo 2^64 is not proven", async () => {
+  const [vector] = vectors.certificates;
+  assert.equal(BigInt.asUintN(64, BigInt(2 ** 64 + vector.epoch)), BigInt(vector.epoch));
+  assert.equal(await verifyVector({ ...vector, epoch: 2 ** 64 + vector.epoch }), false);
+  assert.throws(() => encodeUint64(2n ** 64n), RangeError);
 });
 
 test("a truncated batch certificate proves nothing", async () => {

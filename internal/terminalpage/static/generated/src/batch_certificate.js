@@ -75,7 +75,7 @@ async function listStatements({ networkId, validatorCount }, claim, certificate)
     return statements.flat();
 }
 export async function verifyBatchCertificate(terminal, claim, encoded) {
-    if (claim.status !== "final" || claim.epoch < 0)
+    if (claim.status !== "final" || !Number.isSafeInteger(claim.epoch) || claim.epoch < 0)
         return false;
     const certificate = decodeCertificate(encoded);
     const [votes, statements] = await Promise.all([listSeedVotes(terminal, certificate), listStatements(terminal.configuration, claim, certificate)]);

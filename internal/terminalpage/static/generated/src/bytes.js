@@ -31,6 +31,8 @@ export function encodeText(text) {
     return new TextEncoder().encode(text);
 }
 export function encodeUint64(value) {
+    if (BigInt.asUintN(64, value) !== value)
+        throw new RangeError(`${value} is outside the range of an unsigned 64-bit integer`);
     const bytes = new Uint8Array(8);
     new DataView(bytes.buffer).setBigUint64(0, value);
     return bytes;
