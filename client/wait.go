@@ -127,36 +127,24 @@ func (c *Client) startWait(ctx context.Context, sale Sale) *saleWait {
 	c.mutex.Unlock()
 	if collector.IsKnown {
 		gateways = slices.Insert(slices.DeleteFunc(gateways, func(gateway int) bool { return gateway == collector.Gateway }), 0, collector.Gateway)
-	} else {
-		proofDelay = time.Millisecond
 	}
 	if c.config.TrustGateways {
 		proofDelay = 0
 	}
-	count := min(failover.WaitFanout, len(gateways))
+	count := min(collector.ChooseFanout(), len(gateways))
 	if c.wasWaitEmpty.Load() { // A wait can end before it replaces a silent gateway, so the next one draws its last gateway.
 		drawn := count - 1 + rand.IntN(len(gateways)-count+1)
 		gateways[count-1], gateways[drawn] = gateways[drawn], gateways[count-1]
 	}
 	w := &saleWait{saleReader: saleReader{c, sale, time.Now()}, initialCollector: collector, changed: make(chan struct{}, 1), idleGateways: slices.Clone(gateways[count:])}
 	for rank, gateway := range gateways[:count] {
-		go w.pollGateways(ctx, gateway, rank, time.Duration(rank)*proofDelay)
-	}
-	if !collector.IsKnown {
-		go w.addSpareGateways(ctx, proofDelay)
+		step := proofDelay
+		if !collector.IsKnown && rank < failover.WaitFanout {
+			step = min(step, time.Millisecond)
+		}
+		go w.pollGateways(ctx, gateway, rank, time.Duration(rank)*step)
 	}
 	return w
-}
-
-// addSpareGateways polls further gateways, unless a payment is reported within failover.SpareWaitDelay.
-func (w *saleWait) addSpareGateways(ctx context.Context, proofDelay time.Duration) {
-	sleepFor(ctx, failover.SpareWaitDelay)
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for count := 0; count < failover.SpareWaitCount && len(w.idleGateways) > 0 && w.firstReportTime.IsZero() && ctx.Err() == nil; count++ {
-		go w.pollGateways(ctx, w.idleGateways[0], failover.WaitFanout+count, proofDelay)
-		w.idleGateways = w.idleGateways[1:]
-	}
 }
 
 // pollGateways keeps one request open until ctx ends. It changes the gateway after a failure and, unless rank is 0, after each slice.

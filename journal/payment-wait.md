@@ -156,6 +156,7 @@ With a fifth lying, 0.8% of new tills start with three faulty gateways, and took
 |---|---|
 | Five requests in every wait | Not built. It adds two thirds to the waits of every sale, although a till that has had one proof starts with that gateway |
 | Check each gateway's status, and replace a silent one | Not built. A liar answers that |
-| **Two more gateways after 500 ms, until the first proof** | Chosen. By calculation it leaves 0.03% |
+| Two more gateways after 500 ms, until the first proof | Built in 08a10ea3, and removed. They asked for attestations right after their reports, so slow payments caused more work: a simulated p99 under 2 s rose to 2.4 s |
+| **Five requests from the start, until the first proof** | Chosen. The last two only report, with the proof delays of their ranks. By calculation it leaves 0.03% |
 
 A till whose three gateways all fail after its first proof still waits 5 s once.

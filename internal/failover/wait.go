@@ -7,13 +7,12 @@ import "time"
 // journal/payment-wait.md has the measurements.
 const (
 	WaitFanout = 3
+	// All of those are faulty with probability 0.8%, and a wait cannot tell that from a late customer. So until a gateway has
+	// proven a payment, a wait has FirstWaitFanout, which leaves 0.03%. The further gateways have the proof delays of their ranks.
+	FirstWaitFanout = 5
 	// Each request waits for WaitSlice, after which an unused gateway replaces a reporting one. WaitSliceTimeout replaces a silent one.
 	WaitSlice        = 3 * time.Second
 	WaitSliceTimeout = WaitSlice + 2*time.Second
-	// All three are faulty with probability 0.8%, and a wait cannot tell that from a late customer. So until one has proven a payment,
-	// a wait without a report adds SpareWaitCount reporting gateways after SpareWaitDelay, which leaves 0.03%.
-	SpareWaitCount = 2
-	SpareWaitDelay = 500 * time.Millisecond
 )
 
 const (
@@ -33,6 +32,14 @@ type Collector struct {
 	IsKnown bool
 	// lag is the recent maximum of the time from a wait's first report to that proof.
 	lag time.Duration
+}
+
+// ChooseFanout returns the number of requests that a new wait keeps open.
+func (c *Collector) ChooseFanout() int {
+	if c.IsKnown {
+		return WaitFanout
+	}
+	return FirstWaitFanout
 }
 
 // RecordProof takes the gateway of a wait's first proof, and the time since the wait's first report, which is 0 without one.

@@ -17,7 +17,7 @@ export interface WatchOptions {
   /** Default 10,000. */
   timeoutMillis?: number;
   signal?: AbortSignal;
-  /** The number of open requests, by default 3, and up to 5 until a gateway has proven a payment. The result needs one honest gateway among them. */
+  /** The number of open requests, by default 3, and 5 until a gateway has proven a payment. The result needs one honest gateway among them. */
   fanout?: number;
   /** From beginSale. Payments that precede it do not pay the sale. */
   start?: SaleStart;
@@ -36,8 +36,8 @@ export interface WaitHistory {
 }
 
 const DEFAULT_FANOUT = 3;
-/** Until a gateway has proven a payment, a wait without a report adds this many after the delay. internal/failover/wait.go has the reason. */
-const [SPARE_GATEWAY_COUNT, SPARE_DELAY_MILLIS] = [2, 500];
+/** Applies until a gateway has proven a payment. internal/failover/wait.go has the reason. */
+const FIRST_FANOUT = 5;
 /** A request lists these and up to MAX_SALE_PAYMENTS received payments as known. */
 const MAX_UNMATCHED_COUNT = 3 * MAX_SALE_PAYMENTS;
 const SLICE_TIMEOUT_MILLIS = SLICE_MILLIS + 2000;
@@ -86,7 +86,7 @@ export class SaleWait {
   }
 
   async awaitPayments(): Promise<PartialPaymentList> {
-    const { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, fanout = DEFAULT_FANOUT } = this.options;
+    const { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, fanout = this.history.collector.gateway ? DEFAULT_FANOUT : FIRST_FANOUT } = this.options;
     if (!Number.isInteger(fanout) || fanout < 1) throw new RangeError(`fanout is ${fanout}, expected a positive integer`);
     const collector = (this.#initialCollector = this.history.collector.gateway);
     this.#idleGateways = [...new Set([...(collector ? [collector] : []), ...this.context.ranking.gateways])];
@@ -97,21 +97,14 @@ export class SaleWait {
     signal?.addEventListener("abort", completeWait);
     if (signal?.aborted) completeWait();
     // Attestations are requested right after each report, until one gateway has been the first to deliver some.
-    const delayStepMillis = this.context.trustGateways ? 0 : collector ? this.history.collector.chooseProofDelayMillis() : 1;
-    await runWithTimeout(timeoutMillis, this.#completion.signal, (pollSignal) => {
-      if (!collector && this.options.fanout === undefined) void this.#addSpareGateways(delayStepMillis, pollSignal);
-      return Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, rank * delayStepMillis, rank === 0, pollSignal)));
-    });
+    const stepMillis = this.context.trustGateways ? 0 : this.history.collector.chooseProofDelayMillis();
+    const getDelayMillis = (rank: number) => rank * (collector || rank >= DEFAULT_FANOUT ? stepMillis : Math.min(stepMillis, 1));
+    await runWithTimeout(timeoutMillis, this.#completion.signal, (pollSignal) =>
+      Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, getDelayMillis(rank), rank === 0, pollSignal))));
     signal?.removeEventListener("abort", completeWait);
     this.history.wasEmpty = this.#received.length === 0;
     if (this.history.wasEmpty) throw new NoPaymentError(this.#failure, this.#unmatched);
     return Object.assign([...this.#received], { isComplete: false } as const);
-  }
-
-  async #addSpareGateways(proofDelayMillis: number, signal: AbortSignal): Promise<void> {
-    await waitMillis(SPARE_DELAY_MILLIS, signal);
-    if (this.#firstReportMillis < Infinity) return;
-    for (const gateway of this.#idleGateways.splice(0, SPARE_GATEWAY_COUNT)) void this.#pollGateways(gateway, proofDelayMillis, false, signal);
   }
 
   /** Keeps one request open. It changes the gateway after a failure and, unless isFirst, after each slice. */

@@ -71,33 +71,24 @@ func (w *tillWait) startRequests() {
 	owner, home := w.sale.terminal, w.sale.terminal.shard
 	w.startOffset, w.order = home.GetOffset(), owner.policy.GetOrder(home.getTime())
 	gateways := slices.Clone(owner.till.gateways) // Other waits reorder them.
-	w.idleGateways = gateways[min(failover.WaitFanout, len(gateways)):]
+	fanout := min(owner.till.collector.ChooseFanout(), len(gateways))
+	w.idleGateways = gateways[fanout:]
 	w.initialCollector = owner.till.collector
 	proofDelay := owner.policy.ChooseProofDelay(&owner.till.collector)
-	for rank, index := range gateways[:min(failover.WaitFanout, len(gateways))] {
+	for rank, index := range gateways[:fanout] {
 		switch {
 		case rank == 0 && home.config.HasSilentCollector:
-		case owner.till.collector.IsKnown:
+		case owner.till.collector.IsKnown, rank >= failover.WaitFanout:
 			w.sendRequest(index, time.Duration(rank)*proofDelay, 0)
 		default:
 			w.sendRequest(index, 0, 0)
 		}
-	}
-	if !owner.till.collector.IsKnown {
-		home.scheduleCall(roundToSteps(failover.SpareWaitDelay), w.addSpareGateways)
 	}
 	home.scheduleCall(roundToSteps(failover.WaitSliceTimeout), func() {
 		for rank := 0; rank < min(failover.WaitFanout, len(w.idleGateways)) && !w.isEnded; rank++ {
 			w.sendRequest(w.idleGateways[rank], 0, 0)
 		}
 	})
-}
-
-func (w *tillWait) addSpareGateways() {
-	for count := 0; count < failover.SpareWaitCount && len(w.idleGateways) > 0 && w.reportOffset == 0 && !w.isEnded; count++ {
-		w.sendRequest(w.idleGateways[0], time.Millisecond, 0)
-		w.idleGateways = w.idleGateways[1:]
-	}
 }
 
 func (w *tillWait) sendRequest(index protocol.ValidatorIndex, proofDelay, retryDelay time.Duration) {

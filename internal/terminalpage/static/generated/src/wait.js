@@ -7,7 +7,7 @@ import { ProofLease } from "./slow_link.js";
 import { DEFAULT_TIMEOUT_MILLIS } from "./submission.js";
 import { ClaimVerifier, MAX_SALE_PAYMENTS, SLICE_MILLIS, SaleReader } from "./wait_request.js";
 const DEFAULT_FANOUT = 3;
-const [SPARE_GATEWAY_COUNT, SPARE_DELAY_MILLIS] = [2, 500];
+const FIRST_FANOUT = 5;
 const MAX_UNMATCHED_COUNT = 3 * MAX_SALE_PAYMENTS;
 const SLICE_TIMEOUT_MILLIS = SLICE_MILLIS + 2000;
 const MIN_POLL_INTERVAL_MILLIS = 250;
@@ -49,7 +49,7 @@ export class SaleWait {
         this.#verifier = new ClaimVerifier(context, history.proofQueues, sale, options.start);
     }
     async awaitPayments() {
-        const { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, fanout = DEFAULT_FANOUT } = this.options;
+        const { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, fanout = this.history.collector.gateway ? DEFAULT_FANOUT : FIRST_FANOUT } = this.options;
         if (!Number.isInteger(fanout) || fanout < 1)
             throw new RangeError(`fanout is ${fanout}, expected a positive integer`);
         const collector = (this.#initialCollector = this.history.collector.gateway);
@@ -60,24 +60,14 @@ export class SaleWait {
         signal?.addEventListener("abort", completeWait);
         if (signal?.aborted)
             completeWait();
-        const delayStepMillis = this.context.trustGateways ? 0 : collector ? this.history.collector.chooseProofDelayMillis() : 1;
-        await runWithTimeout(timeoutMillis, this.#completion.signal, (pollSignal) => {
-            if (!collector && this.options.fanout === undefined)
-                void this.#addSpareGateways(delayStepMillis, pollSignal);
-            return Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, rank * delayStepMillis, rank === 0, pollSignal)));
-        });
+        const stepMillis = this.context.trustGateways ? 0 : this.history.collector.chooseProofDelayMillis();
+        const getDelayMillis = (rank) => rank * (collector || rank >= DEFAULT_FANOUT ? stepMillis : Math.min(stepMillis, 1));
+        await runWithTimeout(timeoutMillis, this.#completion.signal, (pollSignal) => Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, getDelayMillis(rank), rank === 0, pollSignal))));
         signal?.removeEventListener("abort", completeWait);
         this.history.wasEmpty = this.#received.length === 0;
         if (this.history.wasEmpty)
             throw new NoPaymentError(this.#failure, this.#unmatched);
         return Object.assign([...this.#received], { isComplete: false });
-    }
-    async #addSpareGateways(proofDelayMillis, signal) {
-        await waitMillis(SPARE_DELAY_MILLIS, signal);
-        if (this.#firstReportMillis < Infinity)
-            return;
-        for (const gateway of this.#idleGateways.splice(0, SPARE_GATEWAY_COUNT))
-            void this.#pollGateways(gateway, proofDelayMillis, false, signal);
     }
     async #pollGateways(gateway, proofDelayMillis, isFirst, signal) {
         if (performance.now() < (this.history.saturationEndMillis?.get(gateway) ?? -Infinity)) {
