@@ -61,18 +61,19 @@ type shard struct {
 	// outboxes holds the events for other shards, by the parity of the step that caused them.
 	outboxes [2][][]event
 
-	touched    []*validator // those whose Machine was called since its last TakeOutput
-	current    *validator   // for the report of a panic
-	coalescer  coalescer
-	traffic    honestTraffic
-	observer   observer
-	results    []terminalResult
-	stages     []gateway.Stages
-	delays     map[string][]history.Millis // by stage of voltra_delay_seconds
-	logLines   []byte
-	eventCount uint64
-	eventHash  uint64
-	failure    error
+	touched              []*validator // those whose Machine was called since its last TakeOutput
+	current              *validator   // for the report of a panic
+	coalescer            coalescer
+	traffic              honestTraffic
+	observer             observer
+	results              []terminalResult
+	stages               []gateway.Stages
+	overloadDeclineCount int
+	delays               map[string][]history.Millis // by stage of voltra_delay_seconds
+	logLines             []byte
+	eventCount           uint64
+	eventHash            uint64
+	failure              error
 }
 
 func (s *shard) insertEvent(inserted event) {

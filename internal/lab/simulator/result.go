@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/lab/adversary"
 	"voltra.dev/voltra/internal/lab/epochs"
 	"voltra.dev/voltra/internal/lab/history"
@@ -28,6 +29,8 @@ type Peaks struct {
 	OpenConflictCount   int `json:"open_conflict_count"`
 	TrackedPaymentCount int `json:"tracked_payment_count"`
 	View                int `json:"view"`
+	// QueueDelays is by admission.Resource.
+	QueueDelays [admission.ResourceCount]history.Millis `json:"queue_delays_ms"`
 }
 
 // Result is the outcome of a run.
@@ -57,6 +60,8 @@ type Result struct {
 	Received       TrafficRate            `json:"received_per_validator"`
 	ReceivedByKind map[string]TrafficRate `json:"received_per_validator_by_kind"`
 	Peaks          Peaks                  `json:"peaks"`
+	// OverloadDeclineCount counts the requests that the admission limits of honest gateways have declined, warm-up included.
+	OverloadDeclineCount int `json:"overload_decline_count"`
 	// FaultyBatcherCount is for the first term. It depends on the seed and the genesis, and can be 0.
 	FaultyBatcherCount int `json:"faulty_batcher_count"`
 	// Conflicts is as the first honest validator saw them, warm-up included.
@@ -103,6 +108,7 @@ func (r *Result) FormatText() string {
 	text.WriteString(formatTraffic("", "received", r.Received, r.ReceivedByKind))
 	fmt.Fprintf(&text, "peaks       status of %d bytes, %d pending entries, %d open conflicts, %d tracked payments, view %d\n",
 		r.Peaks.StatusBytes, r.Peaks.PendingEntryCount, r.Peaks.OpenConflictCount, r.Peaks.TrackedPaymentCount, r.Peaks.View)
+	fmt.Fprintf(&text, "admission   %d requests declined; peak queue delays of the lanes, links, sample and processors %v\n", r.OverloadDeclineCount, r.Peaks.QueueDelays)
 	fmt.Fprintf(&text, "simulation  %d events in %g virtual s; validator signatures: %s; fingerprint %s\n",
 		r.EventCount, r.VirtualSeconds, r.ValidatorSignatures, r.Fingerprint)
 	return text.String()
@@ -156,7 +162,10 @@ func (s *simulation) sampleValidators() {
 		}
 		status := next.process.unwrapped.GetStatus()
 		*peaks = Peaks{max(peaks.StatusBytes, status.StatusBytes), max(peaks.PendingEntryCount, status.PendingEntryCount),
-			max(peaks.OpenConflictCount, status.OpenConflictCount), max(peaks.TrackedPaymentCount, status.TrackedPaymentCount), max(peaks.View, int(status.View))}
+			max(peaks.OpenConflictCount, status.OpenConflictCount), max(peaks.TrackedPaymentCount, status.TrackedPaymentCount), max(peaks.View, int(status.View)), peaks.QueueDelays}
+		for resource, delay := range status.Admission.Delays {
+			peaks.QueueDelays[resource] = max(peaks.QueueDelays[resource], history.ConvertToMillis(delay))
+		}
 		if status.IsReady {
 			readyCount++
 		}
@@ -214,6 +223,9 @@ func (s *simulation) buildResult(obstacle string) *Result {
 	}
 	if result.Epochs = s.summarizeEpochs(); s.regression != nil && result.Processors != nil {
 		result.Processors.Measurement = s.regression.FitCosts(s.costs)
+	}
+	for _, next := range s.shards {
+		result.OverloadDeclineCount += next.overloadDeclineCount
 	}
 	s.replaceLatencies(&result.Statistics)
 	for _, batcher := range s.genesisVersion.state.GetHeader().Schedule.Batchers[1] {

@@ -56,6 +56,9 @@ func (v *validator) sendReply(reply gateway.Reply) {
 	retryAfter := defaultRetryAfter
 	if reply.Overload != gateway.OverloadNone {
 		retryAfter = v.process.unwrapped.GetStatus().Admission.RetryAfter
+		if !v.isByzantine {
+			v.shard.overloadDeclineCount++
+		}
 	}
 	members := v.process.ledger.GetGovernance().Current
 	v.sendToTerminal(request.sale, countProofBytes(&reply), func() {
