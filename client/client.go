@@ -75,8 +75,8 @@ type Client struct {
 	byteLimiters sync.Map
 	// proofLocks maps the base URL of a gateway to the channel, of capacity 1, that verifyPacedClaim holds.
 	proofLocks sync.Map
-	// saturationEndTimes maps a gateway to the end of the Retry-After of its latest HTTP 429 to a wait.
-	saturationEndTimes sync.Map
+	// waitRejections maps a gateway to the waitRejection of its latest HTTP 429 to a wait.
+	waitRejections sync.Map
 
 	mutex    sync.Mutex // guards terminal and its attempts
 	terminal *failover.Terminal

@@ -37,6 +37,12 @@ type ReceivedPayment struct {
 // PartialPaymentList holds verified payments of a sale. Nothing proves that there is no further one.
 type PartialPaymentList []ReceivedPayment
 
+// waitRejection is an answer with HTTP 429.
+type waitRejection struct {
+	receivedAt time.Time
+	retryAfter time.Duration
+}
+
 // saleWait is one call of WaitForPayments or WatchPayments.
 type saleWait struct {
 	saleReader
@@ -149,9 +155,10 @@ func (c *Client) startWait(ctx context.Context, sale Sale) *saleWait {
 
 // pollGateways keeps one request open until ctx ends. It changes the gateway after a failure and, unless rank is 0, after each slice.
 func (w *saleWait) pollGateways(ctx context.Context, gateway, rank int, delay time.Duration) {
-	if endTime, isKnown := w.client.saturationEndTimes.Load(gateway); isKnown && time.Now().Before(endTime.(time.Time)) {
+	stored, _ := w.client.waitRejections.Load(gateway)
+	if latest, _ := stored.(waitRejection); time.Since(latest.receivedAt) < latest.retryAfter {
 		gateway, delay = w.replaceGateway(gateway, nil), 0
-		sleepFor(ctx, time.Until(w.polls.ReserveTurn(time.Now(), true)))
+		sleepFor(ctx, time.Until(w.polls.ReserveTurn(time.Now(), true, latest.retryAfter)))
 	}
 	// The first failure costs no time. Later, gateways that answer at once and uselessly cause no busy loop.
 	for minInterval := time.Duration(0); ctx.Err() == nil; {
@@ -168,11 +175,13 @@ func (w *saleWait) pollGateways(ctx context.Context, gateway, rank int, delay ti
 			}
 		}
 		if failure, hasStatus := errors.AsType[*statusError](err); hasStatus && (failure.Code == codeOverloaded || failure.Code == codeNotReady) {
+			var retryAfter time.Duration
 			if failure.Code == codeOverloaded {
-				w.client.saturationEndTimes.Store(previous, time.Now().Add(min(failure.retryAfter, failover.WaitSlice)))
+				retryAfter = min(failure.retryAfter, failover.WaitSlice)
+				w.client.waitRejections.Store(previous, waitRejection{time.Now(), retryAfter})
 				delay = 0 // A report would only add a request.
 			}
-			sleepFor(ctx, time.Until(w.polls.ReserveTurn(time.Now(), failure.Code == codeOverloaded)))
+			sleepFor(ctx, time.Until(w.polls.ReserveTurn(time.Now(), failure.Code == codeOverloaded, retryAfter)))
 		}
 		sleepFor(ctx, minInterval-time.Since(startTime))
 		minInterval = pollInterval

@@ -38,6 +38,8 @@ type State struct {
 	IsSaturated bool
 	// IsNetworkCongested tells the same of the links and of the processors of the sample.
 	IsNetworkCongested bool
+	// HasDeclined tells that a payment was beyond the limit in the present overload.
+	HasDeclined bool
 	// RetryAfter is how long a declined client should wait.
 	RetryAfter time.Duration
 }
@@ -67,7 +69,7 @@ func NewController(maxLimit float64, validatorCount int, gatewayCount float64) C
 }
 
 // RecordDecline notes that a payment was beyond the limit.
-func (c *Controller) RecordDecline() { c.declineTime = TargetDelay }
+func (c *Controller) RecordDecline() { c.declineTime, c.HasDeclined = TargetDelay, true }
 
 // AdjustLimit is called in each round, elapsed after the previous one.
 func (c *Controller) AdjustLimit(elapsed time.Duration, queuedCount int, delays Delays) {
@@ -88,7 +90,7 @@ func (c *Controller) AdjustLimit(elapsed time.Duration, queuedCount int, delays 
 	c.Limit = max(c.baseLimit/max(ratio, 1), min(c.baseLimit, least))
 
 	if ratio > 1 {
-		c.RecordDecline()
+		c.declineTime = TargetDelay
 		c.IsNetworkCongested = c.IsNetworkCongested && c.IsOverloaded || delays.GetNetworkDelay() > TargetDelay
 		c.IsSaturated = c.IsSaturated && c.IsOverloaded || delays[ResourceProcessors] > TargetDelay ||
 			delays[ResourceProcessors] > TargetDelay/2 && delay > delays[ResourceLanes]
@@ -99,4 +101,5 @@ func (c *Controller) AdjustLimit(elapsed time.Duration, queuedCount int, delays 
 		c.RetryAfter = max(c.RetryAfter-elapsed, MinRetryAfter)
 	}
 	c.Delays, c.IsOverloaded = delays, c.RetryAfter > MinRetryAfter
+	c.HasDeclined = c.HasDeclined && c.IsOverloaded
 }

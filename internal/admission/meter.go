@@ -57,6 +57,14 @@ type Waits struct {
 	Link time.Duration
 }
 
+// HostLoad is what the host has observed since the previous tick.
+type HostLoad struct {
+	// SchedulingWait is Waits.Scheduling.
+	SchedulingWait time.Duration
+	// HasRejected tells that it has rejected submissions before the gateway could decline them.
+	HasRejected bool
+}
+
 // GetProcessorDelay returns the queue delay of ResourceProcessors if every tick had these waits.
 func (w Waits) GetProcessorDelay() time.Duration {
 	return max(schedulingWaitCount*w.Scheduling, verificationWaitCount*w.Verification)
@@ -111,6 +119,11 @@ func (m *Meter) findStatedDelay(now time.Time, sample []protocol.ValidatorIndex,
 	}
 	slices.Sort(m.stated)
 	return m.stated[len(sample)-len(sample)/3]
+}
+
+// HasBacklog reports whether the processors had over TargetDelay at the latest two ticks. That can be a short burst, but no pause.
+func (m *Meter) HasBacklog() bool {
+	return m.tickCount >= 2 && min(m.processors[(m.tickCount-1)%windowTickCount], m.processors[(m.tickCount-2)%windowTickCount]) > TargetDelay
 }
 
 // GetDelays returns the result of the latest tick.

@@ -43,7 +43,7 @@ func listOverloadRejections() (rejections []rejection) {
 
 // SetAdmission publishes the gateway's state at a tick. hasBacklog is replica.Status.HasBacklog.
 func (s *Server) SetAdmission(state admission.State, hasBacklog bool) {
-	s.SetSaturation(hasBacklog, state.IsSaturated && state.IsOverloaded)
+	s.SetSaturation(hasBacklog, state.IsSaturated && state.HasDeclined)
 	s.rejectionIndex.Store(int64(max(state.RetryAfter/admission.MinRetryAfter, 1) - 1))
 }
 

@@ -13,7 +13,7 @@ const (
 	maxUnpacedCount = 3 * WaitFanout
 )
 
-// PollSchedule gives the rejected requests of one wait their turns, at intervals of half of the time since the first rejection.
+// PollSchedule gives the rejected requests of one wait their turns, at intervals of half of the time since the first rejection, or of Retry-After.
 // It is safe for concurrent use, and the zero value is ready.
 type PollSchedule struct {
 	mutex                 sync.Mutex
@@ -21,8 +21,8 @@ type PollSchedule struct {
 	unpacedCount          int
 }
 
-// ReserveTurn returns when a request that was rejected at now may be repeated. isOverloaded tells HTTP 429 from 503.
-func (s *PollSchedule) ReserveTurn(now time.Time, isOverloaded bool) (turnTime time.Time) {
+// ReserveTurn returns when a request that was rejected at now may be repeated. isOverloaded tells HTTP 429, which can have a retryAfter, from 503.
+func (s *PollSchedule) ReserveTurn(now time.Time, isOverloaded bool, retryAfter time.Duration) (turnTime time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if now.Sub(s.latestTime) > WaitSlice {
@@ -30,7 +30,7 @@ func (s *PollSchedule) ReserveTurn(now time.Time, isOverloaded bool) (turnTime t
 	}
 	s.latestTime = getLater(now, s.latestTime)
 	if s.unpacedCount++; isOverloaded || s.unpacedCount > maxUnpacedCount {
-		s.latestTime, s.unpacedCount = s.latestTime.Add(min(max(s.latestTime.Sub(s.firstTime)/2, minPollInterval), maxPollInterval)), maxUnpacedCount
+		s.latestTime, s.unpacedCount = s.latestTime.Add(min(max(s.latestTime.Sub(s.firstTime)/2, minPollInterval, retryAfter), maxPollInterval)), maxUnpacedCount
 	}
 	return s.latestTime
 }

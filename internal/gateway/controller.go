@@ -32,6 +32,13 @@ type admissionController struct {
 // SetQueueDelays passes on the result of an admission.Meter. The gateway measures the delay of the lanes itself.
 func (g *Gateway) SetQueueDelays(delays admission.Delays) { g.controller.delays = delays }
 
+// RecordRejection notes that the host has rejected a submission unread. That prolongs an overload, and starts none: one client can cause it.
+func (g *Gateway) RecordRejection() {
+	if g.controller.IsOverloaded {
+		g.controller.RecordDecline()
+	}
+}
+
 // GetAdmission returns the state of the admission as of the last tick.
 func (g *Gateway) GetAdmission() admission.State { return g.controller.State }
 

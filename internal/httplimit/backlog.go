@@ -32,7 +32,7 @@ func (r *backlogReader) Read(buffer []byte) (int, error) {
 		return count, err
 	}
 	if !r.filledAt.IsZero() {
-		r.backlogTime.Store(int64(max(r.getBacklogTime()+startedAt.Sub(r.filledAt)-now.Sub(startedAt), 0)))
+		r.backlogTime.Store(int64(max(r.getBacklogTime()+min(startedAt.Sub(r.filledAt), maxStepTime)-now.Sub(startedAt), 0)))
 	}
 	r.filledAt = now
 	return count, err

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/httplimit/h2server"
 )
 
@@ -55,15 +56,18 @@ func TestInputBacklogRejectsOnlyItsHTTP2ConnectionUntilItDrains(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(nil)
 		connection, remote := newHTTP2Pipe()
-		go func() { _, _ = remote.Write(make([]byte, 3*connection.reader.Size()+1)) }()
+		const stepCount = int(admission.TargetDelay / maxStepTime)
+		go func() { _, _ = remote.Write(make([]byte, (stepCount+2)*connection.reader.Size()+1)) }()
 		readBuffer := func(byteCount int) {
 			_, err := io.ReadFull(connection, make([]byte, byteCount))
 			require.NoError(t, err)
 		}
 
 		readBuffer(connection.reader.Size())
-		time.Sleep(connection.getMaxBacklogTime(time.Now()))
-		readBuffer(connection.reader.Size())
+		for range stepCount {
+			time.Sleep(maxStepTime)
+			readBuffer(connection.reader.Size())
+		}
 		expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusBadRequest, "malformed_payment")
 		time.Sleep(time.Nanosecond)
 		readBuffer(connection.reader.Size())
@@ -74,6 +78,54 @@ func TestInputBacklogRejectsOnlyItsHTTP2ConnectionUntilItDrains(t *testing.T) {
 		expectProblem(t, f.submitOver(other, 2, []byte("{")), http.StatusBadRequest, "malformed_payment")
 		readBuffer(1)
 		expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusBadRequest, "malformed_payment")
+	})
+}
+
+func TestBacklogOfAPauseIsNoSaturation(t *testing.T) {
+	for _, pause := range []time.Duration{200 * time.Millisecond, 650 * time.Millisecond, 2100 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(nil)
+			connection, remote := newHTTP2Pipe()
+			go func() { _, _ = remote.Write(make([]byte, 10*connection.reader.Size())) }()
+			var meter admission.Meter
+			for index := range 10 {
+				var waits admission.Waits
+				if index == 3 {
+					time.Sleep(pause)
+					waits.Scheduling = pause
+				}
+				meter.RecordTick(time.Now(), waits, nil)
+				f.SetAdmission(admission.State{}, meter.HasBacklog())
+				_, err := io.ReadFull(connection, make([]byte, connection.reader.Size()))
+				require.NoError(t, err)
+				for range 2 * windowSlack {
+					expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusBadRequest, "malformed_payment")
+				}
+			}
+			for range 2 {
+				meter.RecordTick(time.Now(), admission.Waits{Scheduling: pause}, nil)
+			}
+			require.True(t, meter.HasBacklog(), "backlog that does not drain")
+		})
+	}
+}
+
+func TestWaitForATurnIsReportedAndRejectsSubmissions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const waitTime = admission.TargetDelay + 1
+		f := newFixture(nil)
+		connection, remote := newHTTP2Pipe()
+		connection.turns = f.turns
+		f.turns.holder <- struct{}{}
+		go func() { _, _ = remote.Write([]byte{1}) }()
+		go func() { _, _ = connection.Read(make([]byte, 1)) }()
+		synctest.Wait()
+		f.turns.clock.Add(int64(waitTime))
+		<-f.turns.holder
+		synctest.Wait()
+		expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusTooManyRequests, "overloaded")
+		require.Equal(t, admission.HostLoad{SchedulingWait: waitTime, HasRejected: true}, f.TakeLoad())
+		require.Zero(t, f.TakeLoad())
 	})
 }
 

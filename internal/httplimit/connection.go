@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -17,6 +16,8 @@ const (
 	// has drained. Requests that are handled together need fewer system calls and find warm caches.
 	busySubmissionCount = 32
 	readInterval        = 5 * time.Millisecond
+	// A connection decodes one buffer of requests in each turn. One that rejects them decodes rejectingTurnBytes, which takes as long.
+	rejectingTurnBytes = 64 << 10
 	// An HTTP/2 connection whose input has had a backlog for maxLowPriorityBacklogTime passes no hedge until that has drained.
 	maxLowPriorityBacklogTime = 2 * readInterval
 )
@@ -28,8 +29,12 @@ type bufferedConnection struct {
 	net.Conn
 	input backlogReader
 	// reader reads from input.
-	reader  *bufio.Reader
-	isHTTP2 atomic.Bool
+	reader *bufio.Reader
+	// turns is that of the Limiter. turnBytes were read since the last turn, for which the connection has waited turnWait, a time.Duration.
+	turns     *turnQueue
+	turnBytes int
+	turnWait  atomic.Int64
+	isHTTP2   atomic.Bool
 	// requestCount counts the running handlers.
 	requestCount atomic.Int64
 	memory       connectionMemory
@@ -43,8 +48,8 @@ type bufferedConnection struct {
 	overrunAt atomic.Pointer[time.Time]
 }
 
-func newBufferedConnection(connection net.Conn) *bufferedConnection {
-	c := &bufferedConnection{Conn: connection, input: backlogReader{socket: connection}}
+func newBufferedConnection(connection net.Conn, turns *turnQueue) *bufferedConnection {
+	c := &bufferedConnection{Conn: connection, turns: turns, input: backlogReader{socket: connection}}
 	c.reader = bufio.NewReader(&c.input)
 	return c
 }
@@ -78,16 +83,18 @@ func (c *bufferedConnection) Read(buffer []byte) (int, error) {
 	if c.isAborted.Load() {
 		return 0, net.ErrClosed
 	}
-	if c.reader.Buffered() == 0 {
-		if c.submissionCount.Load() >= busySubmissionCount {
-			time.Sleep(readInterval - time.Since(c.input.drainedAt))
-		}
-		// Votes and admitted requests run first. A burst waits in the socket, where it can still be rejected cheaply.
-		if c.input.getBacklogTime() > 0 && (c.requestCount.Load() >= busySubmissionCount || c.wasOverrun(time.Now())) {
-			runtime.Gosched()
-		}
+	if c.reader.Buffered() > 0 || !c.isHTTP2.Load() {
+		return c.reader.Read(buffer)
 	}
-	return c.reader.Read(buffer)
+	if c.submissionCount.Load() >= busySubmissionCount {
+		time.Sleep(readInterval - time.Since(c.input.drainedAt))
+	}
+	count, err := c.reader.Read(buffer)
+	if c.turnBytes += count + c.reader.Buffered(); err == nil && (c.turnBytes >= rejectingTurnBytes || !c.isOverrun(time.Now())) {
+		c.turnBytes = 0
+		c.turnWait.Store(int64(c.turns.awaitTurn()))
+	}
+	return count, err
 }
 
 // Write implements net.Conn. Over HTTP/2 it fails once the socket has taken no byte for readTimeout, which TLS cannot do above it.

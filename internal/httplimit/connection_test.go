@@ -19,7 +19,7 @@ import (
 
 func newHTTP2Pipe() (*bufferedConnection, net.Conn) {
 	local, remote := net.Pipe()
-	connection := newBufferedConnection(local)
+	connection := newBufferedConnection(local, newTurnQueue())
 	connection.isHTTP2.Store(true)
 	return connection, remote
 }

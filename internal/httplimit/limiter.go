@@ -56,6 +56,7 @@ type Limiter struct {
 
 	config     Config
 	saturation saturation
+	turns      *turnQueue
 
 	paymentMemory, queryMemory, headerMemory, proxyHeaderMemory *PreemptiveLimit
 
@@ -68,6 +69,7 @@ func New(configuration Config) *Limiter {
 	limits := configuration.Limits
 	return &Limiter{
 		config:       configuration,
+		turns:        newTurnQueue(),
 		PaymentQuota: NewQuota(limits.PaymentsPerSecond, limits.MaxWaitingPayments, limits.ClientSharePercent),
 		QueryQuota:   NewQuota(limits.QueriesPerSecond, limits.MaxWaitingQueries, limits.ClientSharePercent),
 

@@ -31,7 +31,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 
 // admitConnection returns nil if the client has no capacity for connection.
 func (l *limitedListener) admitConnection(connection net.Conn) *limitedConnection {
-	limiter, address, buffered := l.limiter, getIPAddress(connection.RemoteAddr()), newBufferedConnection(connection)
+	limiter, address, buffered := l.limiter, getIPAddress(connection.RemoteAddr()), newBufferedConnection(connection, l.limiter.turns)
 	buffered.isProxy = limiter.isTrustedProxy(address)
 	entry, evicted := l.table.addConnection(evictableSocket{buffered}, getClientPrefix(address), buffered.isProxy)
 	if evicted != nil {

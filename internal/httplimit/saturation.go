@@ -13,16 +13,23 @@ import (
 
 // saturation holds what the validator has published about its processors.
 type saturation struct {
-	// hasBacklog tells that the latest tick alone had over admission.TargetDelay.
+	// hasBacklog tells the result of admission.Meter.HasBacklog.
 	hasBacklog atomic.Bool
 	// isShedding tells that the gateway declines payments for the processors.
 	isShedding atomic.Bool
+	// hasRejected is set by each rejection of a submission, until TakeLoad.
+	hasRejected atomic.Bool
 }
 
 // SetSaturation publishes the state of the processors at a tick.
 func (l *Limiter) SetSaturation(hasBacklog, isShedding bool) {
 	l.saturation.hasBacklog.Store(hasBacklog)
 	l.saturation.isShedding.Store(isShedding)
+}
+
+// TakeLoad returns the load since the previous call. Its wait is that of the latest HTTP/2 input for its turn.
+func (l *Limiter) TakeLoad() admission.HostLoad {
+	return admission.HostLoad{SchedulingWait: time.Duration(l.turns.latestWait.Swap(0)), HasRejected: l.saturation.hasRejected.Swap(false)}
 }
 
 // IsLowPriority reports whether the query string of a submission marks it as a hedge or a late retry.
@@ -42,9 +49,14 @@ func (c *bufferedConnection) getMaxBacklogTime(now time.Time) time.Duration {
 	return admission.TargetDelay
 }
 
+// getInputDelay bounds how long the requests that are being decoded have waited, in the socket and for their turn.
+func (c *bufferedConnection) getInputDelay() time.Duration {
+	return max(c.input.getBacklogTime(), time.Duration(c.turnWait.Load()))
+}
+
 // isOverrun reports whether the input has a backlog that only rejections can drain, because one goroutine reads it in order.
 func (c *bufferedConnection) isOverrun(now time.Time) bool {
-	if !c.isHTTP2.Load() || c.input.getBacklogTime() <= c.getMaxBacklogTime(now) {
+	if !c.isHTTP2.Load() || c.getInputDelay() <= c.getMaxBacklogTime(now) {
 		return false
 	}
 	c.overrunAt.Store(new(now))
@@ -52,15 +64,17 @@ func (c *bufferedConnection) isOverrun(now time.Time) bool {
 }
 
 // rejectSubmission reports whether a submission must be rejected unread.
-func (c *bufferedConnection) rejectSubmission(observed *saturation, query string) bool {
+func (c *bufferedConnection) rejectSubmission(observed *saturation, query string) (isRejected bool) {
 	now, share, openCount := time.Now(), 1.0, c.submissionCount.Load()
 	if IsLowPriority(query) {
-		if openCount >= busySubmissionCount && (observed.hasBacklog.Load() || c.input.getBacklogTime() > maxLowPriorityBacklogTime || c.wasOverrun(now)) {
-			return true
-		}
+		isBusy := openCount >= busySubmissionCount || observed.isShedding.Load()
+		isRejected = isBusy && (observed.hasBacklog.Load() || c.getInputDelay() > maxLowPriorityBacklogTime || c.wasOverrun(now))
 		share = admission.LowPriorityShare
 	}
-	return c.isOverrun(now) || float64(openCount+1) > share*c.window.getSize(now)
+	if isRejected = isRejected || c.isOverrun(now) || float64(openCount+1) > share*c.window.getSize(now); isRejected {
+		observed.hasRejected.Store(true)
+	}
+	return isRejected
 }
 
 // isShedding reports whether the connection's deferrable queries must be rejected.

@@ -112,9 +112,11 @@ func TestSaturatedGatewayHoldsNoWaitForAnUnpaidSale(t *testing.T) {
 	fetchStatus := func(reference payment.Reference) int {
 		return fetchAnswer(t, server, http.MethodGet, fmt.Sprintf("/v1/sales/%s/%s?amount=5", paid.Payee, reference), http.Header{}, nil).status
 	}
-	f.SetAdmission(admission.State{IsOverloaded: true}, false)
+	f.SetAdmission(admission.State{HasDeclined: true}, false)
 	require.Equal(t, http.StatusOK, fetchStatus(payment.Reference{2}), "full lanes")
 	f.SetAdmission(admission.State{IsOverloaded: true, IsSaturated: true}, false)
+	require.Equal(t, http.StatusOK, fetchStatus(payment.Reference{2}), "a slow host that declines nothing")
+	f.SetAdmission(admission.State{HasDeclined: true, IsSaturated: true}, false)
 	require.Equal(t, http.StatusTooManyRequests, fetchStatus(payment.Reference{2}))
 	require.Equal(t, http.StatusOK, fetchStatus(paid.Reference))
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/gateway"
@@ -37,6 +38,8 @@ type loopHost interface {
 	handleApplied(now time.Time, applied []*ledger.Transition)
 	publishOutcomes([]gateway.Reply, []finality.Finalized)
 	publishBatches([]*lane.Batch)
+	// takeRequestLoad is httplimit.Limiter.TakeLoad.
+	takeRequestLoad() admission.HostLoad
 	publishStatus(now time.Time, status replica.Status)
 	// checkSuspend reports whether the host was suspended since the last call.
 	checkSuspend() bool
@@ -170,7 +173,7 @@ func (l *eventLoop) drainInput() {
 	now := time.Now()
 	if !now.Before(l.nextTick) {
 		l.trigger = cmp.Or(l.scheduling.tickDueAt, now)
-		l.machine.SetSchedulingWait(l.scheduling.measureWait(now))
+		l.machine.SetHostLoad(l.measureHostLoad(now))
 		l.scheduleTick(l.machine.Tick(now))
 		status := l.machine.GetStatus()
 		l.isReady = status.IsReady

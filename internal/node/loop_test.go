@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/gateway"
@@ -138,7 +139,8 @@ func (f *loopFixture) routeMessage(time.Time, transport.Received) bool       { r
 func (f *loopFixture) handleApplied(time.Time, []*ledger.Transition)         { f.addEvent("applied") }
 func (f *loopFixture) publishOutcomes([]gateway.Reply, []finality.Finalized) { f.addEvent("outcomes") }
 func (f *loopFixture) publishBatches([]*lane.Batch)                          {}
-func (f *loopFixture) SetSchedulingWait(time.Duration)                       {}
+func (f *loopFixture) takeRequestLoad() admission.HostLoad                   { return admission.HostLoad{} }
+func (f *loopFixture) SetHostLoad(admission.HostLoad)                        {}
 func (f *loopFixture) publishStatus(time.Time, replica.Status)               {}
 func (f *loopFixture) checkSuspend() bool                                    { return f.wasSuspended.Swap(false) }
 func (f *loopFixture) HandleSuspend()                                        { f.addEvent("suspend") }

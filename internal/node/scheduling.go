@@ -3,6 +3,8 @@ package node
 import (
 	"runtime"
 	"time"
+
+	"voltra.dev/voltra/internal/admission"
 )
 
 // A probe can wake a thread, so it needs minProbedCount submissions since the previous tick.
@@ -40,6 +42,12 @@ func (m *schedulingMeter) measureWait(now time.Time) time.Duration {
 	}
 	m.submissionCount = 0
 	return wait
+}
+
+func (l *eventLoop) measureHostLoad(now time.Time) admission.HostLoad {
+	load := l.host.takeRequestLoad()
+	load.SchedulingWait = max(load.SchedulingWait, l.scheduling.measureWait(now))
+	return load
 }
 
 // runQueueProbe measures how long a goroutine waits at the end of the scheduler's global queue.

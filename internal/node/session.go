@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/accountfile"
+	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/fencing"
@@ -290,6 +291,8 @@ func (s *session) publishBatches(batches []*lane.Batch) {
 		s.publisher.addTask(func() { server.MatchBatches(copied) })
 	}
 }
+
+func (s *session) takeRequestLoad() admission.HostLoad { return s.node.server.TakeLoad() }
 
 func (s *session) publishStatus(now time.Time, status replica.Status) {
 	s.node.server.SetSaleWaitsEnabled(status.IsReady && !status.IsIsolated)

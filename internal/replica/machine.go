@@ -21,8 +21,8 @@ type Machine interface {
 	HandleMessage(now time.Time, from protocol.ValidatorIndex, message []byte)
 	// Tick runs the timers and returns the time of the next call.
 	Tick(now time.Time) (next time.Time)
-	// SetSchedulingWait precedes Tick, and passes admission.Waits.Scheduling.
-	SetSchedulingWait(wait time.Duration)
+	// SetHostLoad precedes Tick.
+	SetHostLoad(load admission.HostLoad)
 	// HandleSuspend tells that time has passed which the arguments of the other methods do not show.
 	HandleSuspend()
 	Submit(now time.Time, submission gateway.Submission)
@@ -136,6 +136,6 @@ type Status struct {
 	ClockOffset time.Duration
 	Egress      [egress.ClassCount]egress.ClassStatus
 	Admission   admission.State
-	// HasBacklog tells that the processors had over admission.TargetDelay at the latest tick, which can be a short burst.
+	// HasBacklog is admission.Meter.HasBacklog.
 	HasBacklog bool
 }

@@ -9,8 +9,12 @@ import (
 // minProbedDelay is the queue delay of the statuses from which the link is probed in each tick.
 const minProbedDelay = admission.TargetDelay / 16
 
-// SetSchedulingWait implements Machine.
-func (r *Replica) SetSchedulingWait(wait time.Duration) { r.waits.Scheduling = wait }
+// SetHostLoad implements Machine.
+func (r *Replica) SetHostLoad(load admission.HostLoad) {
+	if r.waits.Scheduling = load.SchedulingWait; load.HasRejected {
+		r.gateway.RecordRejection()
+	}
+}
 
 // measureQueueDelays runs in each tick. Statuses show a change of the links at once, but they also wait for
 // their senders' disks. Echoes do not, so they must confirm half of the delay.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/gateway"
@@ -240,10 +241,10 @@ func (s *Supervisor) collectOutput() {
 	}
 }
 
-// SetSchedulingWait implements Machine.
-func (s *Supervisor) SetSchedulingWait(wait time.Duration) {
+// SetHostLoad implements Machine.
+func (s *Supervisor) SetHostLoad(load admission.HostLoad) {
 	if s.member != nil {
-		s.member.SetSchedulingWait(wait)
+		s.member.SetHostLoad(load)
 	}
 }
 

@@ -11,18 +11,18 @@ export class RejectionError extends Error {
   }
 }
 
-/** Gives the rejected requests of one wait their turns, at intervals of half of the time since the first rejection. */
+/** Gives the rejected requests of one wait their turns, at intervals of half of the time since the first rejection, or of the Retry-After of HTTP 429. */
 export class PollSchedule {
   #firstMillis = 0;
   #latestMillis = -Infinity;
   #unpacedCount = 0;
 
   /** Returns the time until a request that was rejected at nowMillis may be repeated. */
-  reserveTurn(nowMillis: number, isOverloaded: boolean): number {
+  reserveTurn(nowMillis: number, isOverloaded: boolean, retryAfterMillis: number): number {
     if (nowMillis - this.#latestMillis > RESTART_MILLIS) [this.#firstMillis, this.#unpacedCount] = [nowMillis, 0];
     this.#latestMillis = Math.max(nowMillis, this.#latestMillis);
     if (++this.#unpacedCount > MAX_UNPACED_COUNT || isOverloaded) {
-      this.#latestMillis += Math.min(Math.max((this.#latestMillis - this.#firstMillis) / 2, MIN_INTERVAL_MILLIS), MAX_INTERVAL_MILLIS);
+      this.#latestMillis += Math.min(Math.max((this.#latestMillis - this.#firstMillis) / 2, MIN_INTERVAL_MILLIS, isOverloaded ? retryAfterMillis : 0), MAX_INTERVAL_MILLIS);
       this.#unpacedCount = MAX_UNPACED_COUNT;
     }
     return this.#latestMillis - nowMillis;

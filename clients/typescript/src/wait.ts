@@ -30,8 +30,8 @@ export interface WaitHistory {
   collector: Collector;
   /** Whether the latest wait has ended without a payment. */
   wasEmpty?: boolean;
-  /** The end of the Retry-After of each gateway's latest HTTP 429 to a wait. */
-  saturationEndMillis?: Map<string, number>;
+  /** Each gateway's latest HTTP 429 to a wait. */
+  rejections?: Map<string, { receivedMillis: number; retryAfterMillis: number }>;
   proofQueues: Map<string, Promise<void>>;
 }
 
@@ -109,9 +109,10 @@ export class SaleWait {
 
   /** Keeps one request open. It changes the gateway after a failure and, unless isFirst, after each slice. */
   async #pollGateways(gateway: string, proofDelayMillis: number, isFirst: boolean, signal: AbortSignal): Promise<void> {
-    if (performance.now() < (this.history.saturationEndMillis?.get(gateway) ?? -Infinity)) {
+    const latest = this.history.rejections?.get(gateway);
+    if (latest && performance.now() - latest.receivedMillis < latest.retryAfterMillis) {
       [gateway, proofDelayMillis] = [this.#replaceGateway(gateway), 0];
-      await waitMillis(this.#polls.reserveTurn(performance.now(), true), signal);
+      await waitMillis(this.#polls.reserveTurn(performance.now(), true, latest.retryAfterMillis), signal);
     }
     // The first failure costs no time. Later, gateways that answer at once and uselessly cause no busy loop.
     for (let minIntervalMillis = 0; !signal.aborted; ) {
@@ -125,11 +126,11 @@ export class SaleWait {
         if (error instanceof RejectionError) rejection = error;
       }
       if (rejection?.isOverloaded) {
-        (this.history.saturationEndMillis ??= new Map()).set(gateway, performance.now() + Math.min(rejection.retryAfterMillis, SLICE_MILLIS));
+        (this.history.rejections ??= new Map()).set(gateway, { receivedMillis: performance.now(), retryAfterMillis: Math.min(rejection.retryAfterMillis, SLICE_MILLIS) });
         proofDelayMillis = 0; // A report would only add a request.
       }
       if (hasFailed || !isFirst) gateway = this.#replaceGateway(gateway);
-      if (rejection) await waitMillis(this.#polls.reserveTurn(performance.now(), rejection.isOverloaded), signal);
+      if (rejection) await waitMillis(this.#polls.reserveTurn(performance.now(), rejection.isOverloaded, rejection.retryAfterMillis), signal);
       await waitMillis(minIntervalMillis - (performance.now() - startMillis), signal);
       minIntervalMillis = MIN_POLL_INTERVAL_MILLIS;
     }

@@ -3,6 +3,7 @@ import { once } from "node:events";
 import { test } from "node:test";
 import { Attempt } from "../dist/attempt.js";
 import { OverloadMeter } from "../dist/overload.js";
+import { PollSchedule } from "../dist/polls.js";
 import { Ranking } from "../dist/ranking.js";
 
 /** Returns a function that advances the mocked time by stepMillis until its promise settles, and returns the value. */
@@ -42,6 +43,13 @@ test("an overload holds the retries of many payers, but not those of one", async
   const runClock = mockClock(context, 1);
   const [manyCount, oneCount] = await runClock(Promise.all([countRequestsInOverload(String), countRequestsInOverload(() => "payer")]));
   assert.ok(manyCount < 140 && oneCount >= 200, `${manyCount} requests of many payers, and ${oneCount} of one`);
+});
+
+test("the polls of a wait follow Retry-After within their limits", () => {
+  for (const [retryAfterMillis, expected] of [[0, 600], [1600, 1600], [3_600_000, 2000]]) {
+    const schedule = new PollSchedule();
+    assert.deepEqual([0, 0].map((nowMillis) => schedule.reserveTurn(nowMillis, true, retryAfterMillis)), [expected, 2 * expected]);
+  }
 });
 
 test("each verified retry makes room for two more", () => {

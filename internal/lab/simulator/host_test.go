@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lab/history"
 	"voltra.dev/voltra/internal/lab/scenario"
@@ -264,4 +265,4 @@ func TestHashKeyringRejectsForgeries(t *testing.T) {
 	}
 }
 
-func (*scriptedMachine) SetSchedulingWait(time.Duration) {}
+func (*scriptedMachine) SetHostLoad(admission.HostLoad) {}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/failover"
 	"voltra.dev/voltra/internal/governance/governancetest"
 	"voltra.dev/voltra/internal/lab/epochs"
@@ -231,7 +232,7 @@ func (v *validator) scheduleTick(delay step) {
 		if running.tickGeneration == generation {
 			v.deliverMessages(&running.inbox)
 			v.deliverMessages(&running.statusInbox)
-			running.machine.SetSchedulingWait((v.shard.now - dueStep).getDuration())
+			running.machine.SetHostLoad(admission.HostLoad{SchedulingWait: (v.shard.now - dueStep).getDuration()})
 			v.scheduleTickAt(running.machine.Tick(v.getClock()))
 			v.answerWaitingQueries()
 			v.endTillWaits()

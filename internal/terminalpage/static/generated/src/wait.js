@@ -70,9 +70,10 @@ export class SaleWait {
         return Object.assign([...this.#received], { isComplete: false });
     }
     async #pollGateways(gateway, proofDelayMillis, isFirst, signal) {
-        if (performance.now() < (this.history.saturationEndMillis?.get(gateway) ?? -Infinity)) {
+        const latest = this.history.rejections?.get(gateway);
+        if (latest && performance.now() - latest.receivedMillis < latest.retryAfterMillis) {
             [gateway, proofDelayMillis] = [this.#replaceGateway(gateway), 0];
-            await waitMillis(this.#polls.reserveTurn(performance.now(), true), signal);
+            await waitMillis(this.#polls.reserveTurn(performance.now(), true, latest.retryAfterMillis), signal);
         }
         for (let minIntervalMillis = 0; !signal.aborted;) {
             const startMillis = performance.now();
@@ -89,13 +90,13 @@ export class SaleWait {
                     rejection = error;
             }
             if (rejection?.isOverloaded) {
-                (this.history.saturationEndMillis ??= new Map()).set(gateway, performance.now() + Math.min(rejection.retryAfterMillis, SLICE_MILLIS));
+                (this.history.rejections ??= new Map()).set(gateway, { receivedMillis: performance.now(), retryAfterMillis: Math.min(rejection.retryAfterMillis, SLICE_MILLIS) });
                 proofDelayMillis = 0;
             }
             if (hasFailed || !isFirst)
                 gateway = this.#replaceGateway(gateway);
             if (rejection)
-                await waitMillis(this.#polls.reserveTurn(performance.now(), rejection.isOverloaded), signal);
+                await waitMillis(this.#polls.reserveTurn(performance.now(), rejection.isOverloaded, rejection.retryAfterMillis), signal);
             await waitMillis(minIntervalMillis - (performance.now() - startMillis), signal);
             minIntervalMillis = MIN_POLL_INTERVAL_MILLIS;
         }
