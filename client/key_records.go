@@ -77,7 +77,7 @@ func (w *Wallet) createKeyRecord(ctx context.Context, recordType payment.KeyReco
 		return result, err
 	}
 	// The certificate of that checkpoint also ends the next epoch, which is the last one with the earlier records (R26).
-	if _, err := c.GetCertifiedAccount(ctx, record, result.Epoch); err != nil {
+	if _, err := c.readAccountAfter(ctx, record, result.Epoch); err != nil {
 		return result, fmt.Errorf("the key record is final, and takes effect with checkpoint %d: %w", result.Epoch+1, err)
 	}
 	return result, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"voltra.dev/voltra/internal/failover"
@@ -28,12 +29,23 @@ type ReserveAccount struct {
 }
 
 // readAccountAfter returns an account with its recent payments, in a checkpoint of at least minCheckpoint.
+// It is one step of a longer call, so it waits while the gateways are not ready.
 func (c *Client) readAccountAfter(ctx context.Context, address payment.Address, minCheckpoint uint64) (Account, error) {
-	account, err := c.GetCertifiedAccount(ctx, address, minCheckpoint)
-	if err == nil && account.PendingCheckpoint != 0 {
-		return c.queryAccountProof(ctx, address, minCheckpoint, account)
+	ctx, cancel := c.limitContext(ctx)
+	defer cancel()
+	for {
+		account, err := c.GetCertifiedAccount(ctx, address, minCheckpoint)
+		if err == nil && account.PendingCheckpoint != 0 {
+			account, err = c.queryAccountProof(ctx, address, minCheckpoint, account)
+		}
+		failure, hasStatus := errors.AsType[*statusError](err)
+		if !hasStatus || failure.Status != http.StatusServiceUnavailable {
+			return account, err
+		}
+		if sleepFor(ctx, max(failure.retryAfter, pollInterval)); ctx.Err() != nil {
+			return account, err
+		}
 	}
-	return account, err
 }
 
 // GetReserve returns the proven balance and deadline of a reserve, in a checkpoint of at least minCheckpoint. Zero values have no proof.

@@ -23,6 +23,9 @@ const (
 	PromiseArchive        Promise = "archive"
 	PromisePrivacy        Promise = "privacy"
 	PromiseNotPaid        Promise = "not-paid"
+	PromiseReserves       Promise = "reserves"
+	PromiseRefunds        Promise = "refunds"
+	PromiseReplacedKey    Promise = "replaced-key"
 	PromisePayOnce        Promise = "pay-once"
 )
 

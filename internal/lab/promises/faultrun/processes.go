@@ -117,6 +117,16 @@ func (r *run) vouchIfStalled() {
 
 // findBatchers returns the batchers that the receipt of a recent payment names.
 func (r *run) findBatchers() (batchers []int) {
+	if header := r.readRecentHeader(); header != nil {
+		for _, batcher := range header.Schedule.Batchers[1] {
+			batchers = append(batchers, int(batcher))
+		}
+	}
+	return batchers
+}
+
+// readRecentHeader returns the header in the receipt of a recent payment, or nil if the run fails.
+func (r *run) readRecentHeader() (header *ledger.Header) {
 	id := r.recorder.GetLastFinalID()
 	if id == nil {
 		r.requireSuccess(errors.New("no payment is final yet"))
@@ -127,15 +137,10 @@ func (r *run) findBatchers() (batchers []int) {
 		r.sendRequest(r.ctx, r.honest[0], "/v1/payments/"+id.String()+"/receipt", nil, func(response *http.Response) {
 			_ = json.NewDecoder(response.Body).Decode(&receipt) // DecodeHeader rejects the empty header of a failure.
 		})
-		header, err := ledger.DecodeHeader(receipt.Header)
-		if err == nil {
-			for _, batcher := range header.Schedule.Batchers[1] {
-				batchers = append(batchers, int(batcher))
-			}
-		}
-		return err == nil
+		header, _ = ledger.DecodeHeader(receipt.Header)
+		return header != nil
 	})
-	return batchers
+	return header
 }
 
 // findLeader returns the first leader of a checkpoint that is not in excluded. The scheduled leaders are the

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -89,18 +87,8 @@ func injectSales(r *run) {
 }
 
 func (r *run) newCustomer(network *client.Network, index int) (*customer, error) {
-	getKey := func(offset int) *payment.Key {
-		return payment.NewKey(genesis.DeriveTestWalletSeed(uint64(r.network.Genesis.Accounts.Count - 1 - index*walletsPerCustomer - offset)))
-	}
-	// Every other customer prefers the faulty validators.
-	order, urls := rand.New(rand.NewPCG(r.options.Seed, uint64(index))).Perm(r.options.ValidatorCount), r.network.GetAPIURLs()
-	if index%2 == 0 {
-		order = slices.Concat(r.faulty, order)
-	}
-	config := client.Config{Network: network, Timeout: saleTimeout}
-	for _, validator := range order {
-		config.Gateways = append(config.Gateways, urls[validator])
-	}
+	getKey := func(offset int) *payment.Key { return r.getReservedKey(index*walletsPerCustomer + offset) }
+	config := client.Config{Network: network, Gateways: r.listGateways(index), Timeout: saleTimeout}
 	terminal, terminalError := client.New(config)
 	payer, payerError := client.New(config)
 	if err := errors.Join(terminalError, payerError); err != nil {

@@ -59,6 +59,7 @@ func ListScenarios() []Scenario {
 		{Name: "archive", inject: injectArchiveGap, archiveCount: 2, diskCapMiB: archiveDiskCapMiB, validatorCount: 10, rate: 300},
 		{Name: "archive-small-cap", inject: injectArchiveGap, archiveCount: 2, diskCapMiB: 1, validatorCount: 10, rate: 300},
 		{Name: "liars-and-disks", inject: injectLiarsWithDiskFaults, countFaulty: countFifth},
+		{Name: "retail", inject: injectRetail, countFaulty: countFifth, reservedWalletCount: retailWalletCount},
 		{Name: "sales", inject: injectSales, countFaulty: countFifth, reservedWalletCount: customerCount * walletsPerCustomer},
 		{Name: "state-sync", inject: injectStateSync},
 		{Name: "liars", inject: injectLiars, countFaulty: countFifth},
