@@ -31,12 +31,14 @@ const (
 // Loss is why a voucher cannot be captured.
 type Loss string
 
-// Causes of a loss. Only LossNumberUsed and LossUnfunded are the owner's fault.
+// Causes of a loss. LossNumberUsed and LossUnfunded need a dishonest owner.
 const (
 	// LossNumberUsed means that the owner has signed another voucher with the number, or that this one was captured with another journal.
 	LossNumberUsed Loss = "number_used"
 	LossUnfunded   Loss = "unfunded"
 	LossExpired    Loss = "expired"
+	// LossSecondExit is a completion of a voucher that another fare has used. A rider who taps out at two gates causes one too.
+	LossSecondExit Loss = "second_exit"
 	// LossInvalid is a fare that no reader of this operator accepts.
 	LossInvalid Loss = "invalid"
 )
@@ -70,6 +72,9 @@ type DepotConfig struct {
 type journalRecord struct {
 	Status  payment.Status `json:"status"`
 	Payment payment.Signed `json:"payment"`
+	// Type and TapID are those of the fare whose amount it captures.
+	Type  FareType          `json:"type"`
+	TapID payment.Reference `json:"tap_id,omitzero"`
 }
 
 // depot is one call of CaptureFares.
@@ -87,7 +92,7 @@ type depot struct {
 }
 
 // CaptureFares captures the vouchers of fares, which can come from any readers, in any order and any number of times.
-// It returns one result for each voucher, in the order of their first fares. ctx limits the whole call, and a loss takes about 20 s.
+// It returns one result for each voucher, and one for each LossSecondExit. ctx limits the whole call, and a loss takes about 20 s.
 // An error is about the journal.
 func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []Fare) (captures []Capture, err error) {
 	journal, records, err := openLineFile[journalRecord](config.JournalPath)
@@ -99,7 +104,7 @@ func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []F
 	for _, record := range records {
 		d.records[record.Payment.GetVoucher()] = record
 	}
-	vouchers, captures := d.mergeFares(fares, config.CapturesOpenHolds)
+	settling, captures := d.mergeFares(fares, config.CapturesOpenHolds)
 	var running sync.WaitGroup
 	slots := make(chan struct{}, maxConcurrentCaptures)
 	for index := range captures {
@@ -107,7 +112,7 @@ func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []F
 			slots <- struct{}{}
 			running.Go(func() {
 				defer func() { <-slots }()
-				if err := d.captureVoucher(ctx, &vouchers[index], capture); err != nil {
+				if err := d.captureVoucher(ctx, settling[index], capture); err != nil {
 					capture.Detail = err.Error()
 				}
 			})
@@ -117,43 +122,9 @@ func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []F
 	return captures, nil
 }
 
-// mergeFares returns each voucher once, with CaptureUnknown if an amount is due.
-func (d *depot) mergeFares(fares []Fare, capturesOpenHolds bool) (vouchers []payment.Voucher, captures []Capture) {
-	amounts, failures := map[payment.Voucher]map[FareType]uint64{}, map[payment.Voucher]error{}
-	for index := range fares {
-		fare := &fares[index]
-		voucher := fare.Voucher.Voucher
-		if amounts[voucher] == nil {
-			amounts[voucher], vouchers = map[FareType]uint64{}, append(vouchers, voucher)
-			failures[voucher] = fare.Voucher.Verify(d.network)
-		}
-		amounts[voucher][fare.Type] = max(amounts[voucher][fare.Type], fare.Amount)
-		failures[voucher] = errors.Join(failures[voucher], fare.validateFare(d.key.GetAddress()))
-	}
-	for _, voucher := range vouchers {
-		single, hold, completion := amounts[voucher][FareSingle], amounts[voucher][FareHold], amounts[voucher][FareCompletion]
-		capture := Capture{
-			Reserve: voucher.ComputeAddress(), Owner: voucher.Owner, Number: voucher.Number, Reference: voucher.Reference,
-			Amount: max(single, completion), Status: CaptureUnknown,
-		}
-		if capture.Amount == 0 {
-			capture.Amount = hold
-		}
-		// A completion waits for its hold, because an owner can show the voucher of a dearer single fare at an exit.
-		if _, isStarted := d.records[voucher]; failures[voucher] != nil {
-			capture.Status, capture.Loss, capture.Detail = CaptureLost, LossInvalid, failures[voucher].Error()
-		} else if single == 0 && (hold == 0 || completion == 0) && !capturesOpenHolds && !isStarted {
-			capture.Status = CaptureOpen
-		} else if single == 0 && completion == 0 && !capturesOpenHolds {
-			capture.Amount = d.records[voucher].Payment.Amount
-		}
-		captures = append(captures, capture)
-	}
-	return vouchers, captures
-}
-
 // captureVoucher signs a further capture only after the verified end of the previous one, so a used number is never its own.
-func (d *depot) captureVoucher(ctx context.Context, voucher *payment.Voucher, capture *Capture) (err error) {
+func (d *depot) captureVoucher(ctx context.Context, fare *Fare, capture *Capture) (err error) {
+	voucher := &fare.Voucher.Voucher
 	record, isRecorded := d.records[*voucher]
 	if record.Status == payment.StatusFinal {
 		capture.Status, capture.Amount, capture.PaymentID = CaptureEarlier, record.Payment.Amount, record.Payment.ComputeID(d.network)
@@ -171,7 +142,7 @@ func (d *depot) captureVoucher(ctx context.Context, voucher *payment.Voucher, ca
 			}
 		}
 		if !isRecorded || record.Status != payment.StatusPending {
-			if record, err = d.signCapture(ctx, voucher, capture.Amount); err != nil {
+			if record, err = d.signCapture(ctx, fare); err != nil {
 				return err
 			}
 		}
@@ -198,12 +169,12 @@ func (d *depot) submitCapture(ctx context.Context, signed *payment.Signed) (Resu
 	return d.client.Submit(ctx, signed, ExpectAnySale())
 }
 
-func (d *depot) signCapture(ctx context.Context, voucher *payment.Voucher, amount uint64) (journalRecord, error) {
+func (d *depot) signCapture(ctx context.Context, fare *Fare) (journalRecord, error) {
 	lastEpoch, err := d.getLastEpoch(ctx)
 	if err != nil {
 		return journalRecord{}, err
 	}
-	record := journalRecord{Payment: d.key.SignCapture(d.network, voucher, amount, lastEpoch)}
+	record := journalRecord{Payment: d.key.SignCapture(d.network, &fare.Voucher.Voucher, fare.Amount, lastEpoch), Type: fare.Type, TapID: fare.TapID}
 	if err := d.journal.appendValue(&record); err != nil {
 		return record, fmt.Errorf("no capture was sent: %w", err)
 	}

@@ -36,6 +36,8 @@ type Fare struct {
 	Type    FareType                `json:"type"`
 	Amount  uint64                  `json:"amount,string"`
 	Voucher payment.EndorsedVoucher `json:"voucher"`
+	// TapID tells two completions of one voucher from one that is uploaded twice. AcceptVoucher sets it.
+	TapID payment.Reference `json:"tap_id,omitzero"`
 }
 
 // FareReaderConfig configures a FareReader.
@@ -65,15 +67,17 @@ type FareReader struct {
 	endorsementTotals map[payment.Signature]uint64
 }
 
-// voucherNumber is what the ledger captures once.
+// voucherNumber is what a reader accepts once for a fare, and once for a completion.
 type voucherNumber struct {
-	reserve   payment.Reserve
-	number    uint16
-	expiresAt uint64
+	reserve      payment.Reserve
+	number       uint16
+	expiresAt    uint64
+	isCompletion bool
 }
 
-func getVoucherNumber(voucher *payment.Voucher) voucherNumber {
-	return voucherNumber{voucher.Reserve, voucher.Number, voucher.ExpiresAt}
+func (f *Fare) getNumber() voucherNumber {
+	voucher := &f.Voucher.Voucher
+	return voucherNumber{voucher.Reserve, voucher.Number, voucher.ExpiresAt, f.Type == FareCompletion}
 }
 
 // OpenFareReader locks the log, creating it if necessary.
@@ -105,6 +109,9 @@ func (r *FareReader) Close() error { return r.log.closeFile() }
 func (r *FareReader) AcceptVoucher(fare Fare, reference payment.Reference) error {
 	if err := r.checkVoucher(&fare, reference); err != nil {
 		return fmt.Errorf("%w: %w", ErrVoucherRejected, err)
+	}
+	if fare.Type == FareCompletion {
+		fare.TapID, _ = NewReference()
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -154,9 +161,9 @@ func (r *FareReader) checkExposure(fare *Fare) error {
 	voucher, endorsement := &fare.Voucher.Voucher, &fare.Voucher.Endorsement
 	exceeds := func(total, limit uint64) bool { return fare.Amount > limit-min(total, limit) }
 	switch {
-	case fare.Type == FareCompletion:
-	case r.numbers[getVoucherNumber(voucher)]:
+	case r.numbers[fare.getNumber()]:
 		return fmt.Errorf("this reader has accepted number %d of the reserve before", voucher.Number)
+	case fare.Type == FareCompletion:
 	case exceeds(r.endorsementTotals[endorsement.Signature], endorsement.Amount):
 		return fmt.Errorf("the fares at this reader would exceed the endorsed %s", payment.FormatAmount(endorsement.Amount))
 	case exceeds(r.reserveTotals[voucher.Reserve], r.config.Limit):
@@ -166,9 +173,8 @@ func (r *FareReader) checkExposure(fare *Fare) error {
 }
 
 func (r *FareReader) countFare(fare *Fare) {
-	if voucher := &fare.Voucher.Voucher; fare.Type != FareCompletion {
-		r.numbers[getVoucherNumber(voucher)] = true
-		r.reserveTotals[voucher.Reserve] += fare.Amount
+	if r.numbers[fare.getNumber()] = true; fare.Type != FareCompletion {
+		r.reserveTotals[fare.Voucher.Voucher.Reserve] += fare.Amount
 		r.endorsementTotals[fare.Voucher.Endorsement.Signature] += fare.Amount
 	}
 }

@@ -2,8 +2,10 @@ package client
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,7 +47,7 @@ func newFareRequest(amount uint64) payment.Request {
 func signFare(number uint16, amount, endorsedAmount uint64) Fare {
 	voucher := payment.Voucher{Reserve: riderReserve, Number: number, Amount: amount, ExpiresAt: fareDeadline, Reference: newFareRequest(amount).Reference}
 	riderKey.SignVoucher(fareNetwork, &voucher)
-	return Fare{FareSingle, amount, payment.EndorsedVoucher{Voucher: voucher, Endorsement: transportKey.SignEndorsement(fareNetwork, riderReserve, endorsedAmount, fareDeadline)}}
+	return Fare{Type: FareSingle, Amount: amount, Voucher: payment.EndorsedVoucher{Voucher: voucher, Endorsement: transportKey.SignEndorsement(fareNetwork, riderReserve, endorsedAmount, fareDeadline)}}
 }
 
 func TestReserveFileSignsEachNumberOnceAndNoMoreThanItsBalance(t *testing.T) {
@@ -144,24 +146,40 @@ func TestLogSurvivesACutLastLine(t *testing.T) {
 	require.ErrorContains(t, err, "line 1")
 }
 
-func TestDepotCapturesAHoldOnlyWithItsCompletion(t *testing.T) {
-	d := &depot{network: fareNetwork, key: transportKey}
+func TestDepotCapturesOneFareOfAVoucherAndReportsFurtherExits(t *testing.T) {
 	voucher := signFare(0, 800, 1000).Voucher
-	single, hold, completion := Fare{FareSingle, 800, voucher}, Fare{FareHold, 800, voucher}, Fare{FareCompletion, 275, voucher}
+	createFare := func(fareType FareType, amount uint64) Fare {
+		return Fare{Type: fareType, Amount: amount, Voucher: voucher, TapID: payment.Reference{byte(amount)}}
+	}
+	single, hold, near, far := createFare(FareSingle, 800), createFare(FareHold, 800), createFare(FareCompletion, 100), createFare(FareCompletion, 275)
 	for _, test := range []struct {
 		fares             []Fare
+		journaled         *Fare
 		capturesOpenHolds bool
-		status            CaptureStatus
-		amount            uint64
+		expected          string
 	}{
-		{[]Fare{hold}, false, CaptureOpen, 800}, {[]Fare{completion}, false, CaptureOpen, 275}, {[]Fare{hold}, true, CaptureUnknown, 800},
-		{[]Fare{completion, hold, hold}, false, CaptureUnknown, 275}, {[]Fare{completion, single}, false, CaptureUnknown, 800},
-		{[]Fare{{FareSingle, 801, voucher}}, false, CaptureLost, 801},
+		{[]Fare{hold}, nil, false, "open 800;"},
+		{[]Fare{far}, nil, false, "open 275;"},
+		{[]Fare{hold}, nil, true, "unknown 800;"},
+		{[]Fare{far, hold, hold, far}, nil, false, "unknown 275;"},
+		{[]Fare{near, far, hold, near}, nil, false, "unknown 275;lost second_exit 100;"},
+		{[]Fare{far, single}, nil, false, "unknown 800;lost second_exit 275;"},
+		{[]Fare{hold, near}, &near, false, "unknown 100;"},
+		{[]Fare{far}, &near, false, "unknown 100;lost second_exit 275;"},
+		{[]Fare{near}, &single, false, "unknown 800;lost second_exit 100;"},
+		{[]Fare{far}, &hold, false, "unknown 800;"},
+		{[]Fare{createFare(FareSingle, 801)}, nil, false, "lost invalid 801;"},
 	} {
+		d := &depot{network: fareNetwork, key: transportKey}
+		if fare := test.journaled; fare != nil {
+			d.records = map[payment.Voucher]journalRecord{voucher.Voucher: {Payment: transportKey.SignCapture(fareNetwork, &voucher.Voucher, fare.Amount, 9), Type: fare.Type, TapID: fare.TapID}}
+		}
 		_, captures := d.mergeFares(test.fares, test.capturesOpenHolds)
-		require.Len(t, captures, 1)
-		require.Equal(t, test.status, captures[0].Status, captures[0].Detail)
-		require.Equal(t, test.amount, captures[0].Amount)
+		var results string
+		for _, capture := range captures {
+			results += fmt.Sprintf("%s %d;", strings.TrimSpace(string(capture.Status)+" "+string(capture.Loss)), capture.Amount)
+		}
+		require.Equal(t, test.expected, results)
 	}
 }
 

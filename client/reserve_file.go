@@ -182,6 +182,9 @@ func (f ReserveFile) createFile(ctx context.Context, c *Client, reserve payment.
 	if err != nil {
 		return err
 	}
+	if account.NextSequence > 0 && (account.Deadline == 0 || !account.hasCurrentCheckpoint) { // An absent register has no proof.
+		return fmt.Errorf("%w: the reserve has been used, and no gateway proves its present deadline", ErrUnproven)
+	}
 	if account.Deadline > uint64(time.Now().Unix()) {
 		return fmt.Errorf("%w: another reserve file signs its vouchers until %s; use that file", ErrReserveLocked, payment.FormatTime(account.Deadline))
 	}

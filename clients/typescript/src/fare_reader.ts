@@ -1,4 +1,5 @@
 // A reader's check of vouchers, without a connection. client/fare_reader.go does the same.
+import { createReference } from "./payment.js";
 import { checkUint64, formatAmount, parseUint64 } from "./values.js";
 import { type EndorsedVoucher, computeReserveAddress, hasValidSignatures, parseVoucher } from "./voucher.js";
 
@@ -8,6 +9,8 @@ export interface Fare {
   /** Minor units, as a decimal string. */
   amount: string;
   voucher: string;
+  /** Tells two completions of one voucher from one that is uploaded twice. */
+  tap_id?: string;
 }
 
 export interface FareReaderOptions {
@@ -35,9 +38,10 @@ function rejectUnless(isMet: boolean, cause: string): void {
   if (!isMet) throw new VoucherRejectedError(`the voucher is rejected: ${cause}`);
 }
 
-/** Returns the keys of the totals of a voucher's number, of its endorsement and of its reserve. */
-function listTotalKeys({ owner, voucherKey, number, expiresAt, endorsement }: EndorsedVoucher): [string, string, string] {
-  return [`${owner} ${voucherKey} ${number} ${expiresAt}`, endorsement.signature, `${owner} ${voucherKey}`];
+/** Returns the keys of the totals of a voucher's number, of its endorsement and of its reserve. A completion counts only for its own number. */
+function listTotalKeys({ owner, voucherKey, number, expiresAt, endorsement }: EndorsedVoucher, type: Fare["type"]): string[] {
+  const numberKey = `${owner} ${voucherKey} ${number} ${expiresAt}`;
+  return type === "completion" ? [`${numberKey} ${type}`] : [numberKey, endorsement.signature, `${owner} ${voucherKey}`];
 }
 
 export class FareReader {
@@ -45,7 +49,7 @@ export class FareReader {
 
   constructor(private readonly options: FareReaderOptions) {
     checkUint64(options.limit, 1n, "limit");
-    for (const { type, amount, voucher } of options.log ?? []) if (type !== "completion") this.#countFare(parseVoucher(voucher), parseUint64(amount, "amount"));
+    for (const { type, amount, voucher } of options.log ?? []) this.#countFare(parseVoucher(voucher), type, parseUint64(amount, "amount"));
   }
 
   /**
@@ -64,17 +68,17 @@ export class FareReader {
       rejectUnless(/[^0]/.test(reference) && voucher.reference === reference.toLowerCase(), `its reference is ${voucher.reference}, expected the non-zero ${reference} of this tap`);
       rejectUnless(voucher.expiresAt >= Date.now() / 1000 + captureMarginSeconds, `it leaves less than ${captureMarginSeconds} s for its capture`);
       rejectUnless(!denied?.has(await computeReserveAddress(voucher)), "its reserve is denied");
-      // No await follows, so concurrent taps count each other.
-      const [ofNumber, ofEndorsement, ofReserve] = listTotalKeys(voucher).map((key) => this.#totals.get(key) ?? 0n);
-      rejectUnless(ofNumber === 0n, `this reader has accepted number ${voucher.number} of the reserve before`);
-      rejectUnless(ofEndorsement! + amount <= voucher.endorsement.amount, `the fares at this reader would exceed the endorsed ${formatAmount(voucher.endorsement.amount)}`);
-      rejectUnless(ofReserve! + amount <= limit, `the fares of the reserve would exceed this reader's limit of ${formatAmount(limit)}`);
-      this.#countFare(voucher, amount);
     }
-    return { type, amount: `${amount}`, voucher: text.trim() };
+    // No await follows, so concurrent taps count each other.
+    const [ofNumber, ofEndorsement, ofReserve] = listTotalKeys(voucher, type).map((key) => (this.#totals.get(key) ?? 0n) + amount);
+    rejectUnless(ofNumber === amount, `this reader has accepted number ${voucher.number} of the reserve before`);
+    rejectUnless((ofEndorsement ?? 0n) <= voucher.endorsement.amount, `the fares at this reader would exceed the endorsed ${formatAmount(voucher.endorsement.amount)}`);
+    rejectUnless((ofReserve ?? 0n) <= limit, `the fares of the reserve would exceed this reader's limit of ${formatAmount(limit)}`);
+    this.#countFare(voucher, type, amount);
+    return { type, amount: `${amount}`, voucher: text.trim(), ...(type === "completion" && { tap_id: createReference() }) };
   }
 
-  #countFare(voucher: EndorsedVoucher, amount: bigint): void {
-    for (const key of listTotalKeys(voucher)) this.#totals.set(key, (this.#totals.get(key) ?? 0n) + amount);
+  #countFare(voucher: EndorsedVoucher, type: Fare["type"], amount: bigint): void {
+    for (const key of listTotalKeys(voucher, type)) this.#totals.set(key, (this.#totals.get(key) ?? 0n) + amount);
   }
 }

@@ -18,7 +18,9 @@ test("vouchers and endorsements have the published text", async () => {
   assert.equal(await voltra.signEndorsement(networkId, operator, reserve, 2000n, 2 ** 32 - 1), vectors.endorsement);
   assert.equal(await voltra.signVoucher(networkId, owner, vectors.endorsement, { ...request, number: 33 }), vectors.voucher);
   assert.deepEqual(await createReader().acceptVoucher(`${vectors.voucher}\r\n`, request), { type: "single", amount: "800", voucher: vectors.voucher });
-  assert.deepEqual(await createReader().acceptVoucher(vectors.voucher, { amount: 275n }, "completion"), { type: "completion", amount: "275", voucher: vectors.voucher });
+  const gate = createReader({ log: [{ type: "hold", amount: "800", voucher: vectors.voucher }] });
+  assert.match((await gate.acceptVoucher(vectors.voucher, { amount: 275n }, "completion")).tap_id, /^[0-9a-f]{32}$/);
+  await assert.rejects(gate.acceptVoucher(vectors.voucher, { amount: 275n }, "completion"), /number 33/);
 });
 
 test("a reader rejects what the depot cannot capture", async () => {

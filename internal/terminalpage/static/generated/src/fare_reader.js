@@ -1,3 +1,4 @@
+import { createReference } from "./payment.js";
 import { checkUint64, formatAmount, parseUint64 } from "./values.js";
 import { computeReserveAddress, hasValidSignatures, parseVoucher } from "./voucher.js";
 export class VoucherRejectedError extends Error {
@@ -8,8 +9,9 @@ function rejectUnless(isMet, cause) {
     if (!isMet)
         throw new VoucherRejectedError(`the voucher is rejected: ${cause}`);
 }
-function listTotalKeys({ owner, voucherKey, number, expiresAt, endorsement }) {
-    return [`${owner} ${voucherKey} ${number} ${expiresAt}`, endorsement.signature, `${owner} ${voucherKey}`];
+function listTotalKeys({ owner, voucherKey, number, expiresAt, endorsement }, type) {
+    const numberKey = `${owner} ${voucherKey} ${number} ${expiresAt}`;
+    return type === "completion" ? [`${numberKey} ${type}`] : [numberKey, endorsement.signature, `${owner} ${voucherKey}`];
 }
 export class FareReader {
     options;
@@ -18,8 +20,7 @@ export class FareReader {
         this.options = options;
         checkUint64(options.limit, 1n, "limit");
         for (const { type, amount, voucher } of options.log ?? [])
-            if (type !== "completion")
-                this.#countFare(parseVoucher(voucher), parseUint64(amount, "amount"));
+            this.#countFare(parseVoucher(voucher), type, parseUint64(amount, "amount"));
     }
     async acceptVoucher(text, { amount, reference = "" }, type = "single") {
         const { networkId, operator, endorsementKeys = [operator], captureMarginSeconds = DEFAULT_CAPTURE_MARGIN_SECONDS, denied, limit } = this.options;
@@ -32,16 +33,16 @@ export class FareReader {
             rejectUnless(/[^0]/.test(reference) && voucher.reference === reference.toLowerCase(), `its reference is ${voucher.reference}, expected the non-zero ${reference} of this tap`);
             rejectUnless(voucher.expiresAt >= Date.now() / 1000 + captureMarginSeconds, `it leaves less than ${captureMarginSeconds} s for its capture`);
             rejectUnless(!denied?.has(await computeReserveAddress(voucher)), "its reserve is denied");
-            const [ofNumber, ofEndorsement, ofReserve] = listTotalKeys(voucher).map((key) => this.#totals.get(key) ?? 0n);
-            rejectUnless(ofNumber === 0n, `this reader has accepted number ${voucher.number} of the reserve before`);
-            rejectUnless(ofEndorsement + amount <= voucher.endorsement.amount, `the fares at this reader would exceed the endorsed ${formatAmount(voucher.endorsement.amount)}`);
-            rejectUnless(ofReserve + amount <= limit, `the fares of the reserve would exceed this reader's limit of ${formatAmount(limit)}`);
-            this.#countFare(voucher, amount);
         }
-        return { type, amount: `${amount}`, voucher: text.trim() };
+        const [ofNumber, ofEndorsement, ofReserve] = listTotalKeys(voucher, type).map((key) => (this.#totals.get(key) ?? 0n) + amount);
+        rejectUnless(ofNumber === amount, `this reader has accepted number ${voucher.number} of the reserve before`);
+        rejectUnless((ofEndorsement ?? 0n) <= voucher.endorsement.amount, `the fares at this reader would exceed the endorsed ${formatAmount(voucher.endorsement.amount)}`);
+        rejectUnless((ofReserve ?? 0n) <= limit, `the fares of the reserve would exceed this reader's limit of ${formatAmount(limit)}`);
+        this.#countFare(voucher, type, amount);
+        return { type, amount: `${amount}`, voucher: text.trim(), ...(type === "completion" && { tap_id: createReference() }) };
     }
-    #countFare(voucher, amount) {
-        for (const key of listTotalKeys(voucher))
+    #countFare(voucher, type, amount) {
+        for (const key of listTotalKeys(voucher, type))
             this.#totals.set(key, (this.#totals.get(key) ?? 0n) + amount);
     }
 }

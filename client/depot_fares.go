@@ -1,0 +1,65 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+
+	"voltra.dev/voltra/payment"
+)
+
+// mergeFares returns the results that need no connection. Each with CaptureUnknown has the fare to capture at its index in settling.
+func (d *depot) mergeFares(fares []Fare, capturesOpenHolds bool) (settling []*Fare, captures []Capture) {
+	addResult := func(fare *Fare, status CaptureStatus, loss Loss, detail string) {
+		voucher := &fare.Voucher.Voucher
+		settling, captures = append(settling, fare), append(captures, Capture{
+			Reserve: voucher.ComputeAddress(), Owner: voucher.Owner, Number: voucher.Number, Reference: voucher.Reference,
+			Amount: fare.Amount, Status: status, Loss: loss, Detail: detail,
+		})
+	}
+	var vouchers []payment.Voucher
+	groups, isSeen := map[payment.Voucher][]*Fare{}, map[Fare]bool{}
+	for index := range fares {
+		fare := &fares[index]
+		if isSeen[*fare] {
+			continue
+		}
+		isSeen[*fare] = true
+		if err := cmp.Or(fare.validateFare(d.key.GetAddress()), fare.Voucher.Verify(d.network)); err != nil {
+			addResult(fare, CaptureLost, LossInvalid, err.Error())
+			continue
+		}
+		voucher := fare.Voucher.Voucher
+		if groups[voucher] = append(groups[voucher], fare); len(groups[voucher]) == 1 {
+			vouchers = append(vouchers, voucher)
+		}
+	}
+	for _, voucher := range vouchers {
+		chosen, isDue := d.chooseFare(groups[voucher])
+		if !isDue && !capturesOpenHolds {
+			addResult(chosen, CaptureOpen, "", "")
+			continue
+		}
+		addResult(chosen, CaptureUnknown, "", "")
+		for _, fare := range groups[voucher] {
+			// A hold that is captured in full has paid for any exit.
+			if fare.Type == FareCompletion && chosen.Type != FareHold && (chosen.Type == FareSingle || fare.TapID != chosen.TapID) {
+				addResult(fare, CaptureLost, LossSecondExit, "")
+			}
+		}
+	}
+	return settling, captures
+}
+
+// chooseFare returns the fare of a voucher whose amount counts: that of the journal, a single fare, the highest completion, or a hold.
+// A completion is due only with its hold, because an owner can show the voucher of a dearer single fare at an exit.
+func (d *depot) chooseFare(group []*Fare) (chosen *Fare, isDue bool) {
+	if record, isStarted := d.records[group[0].Voucher.Voucher]; isStarted {
+		return &Fare{Type: record.Type, Amount: record.Payment.Amount, Voucher: group[0].Voucher, TapID: record.TapID}, true
+	}
+	precedence := []FareType{FareHold, FareCompletion, FareSingle}
+	chosen = slices.MaxFunc(group, func(a, b *Fare) int {
+		return cmp.Or(cmp.Compare(slices.Index(precedence, a.Type), slices.Index(precedence, b.Type)), cmp.Compare(a.Amount, b.Amount))
+	})
+	hasHold := slices.ContainsFunc(group, func(fare *Fare) bool { return fare.Type == FareHold })
+	return chosen, chosen.Type == FareSingle || chosen.Type == FareCompletion && hasHold
+}
