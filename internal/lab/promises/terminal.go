@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -62,10 +63,14 @@ func (r *Recorder) submitPayment(ctx context.Context, spend *Payment, signed pay
 	defer timer.Stop()
 	gateway, attemptCount, declineCount, delay := -1, 0, 0, hedgeDelay
 	var retrySlots chan struct{} // nil unless a retry is due
+	var excluded []int
 	startRequest := func() {
 		// The other kinds start anywhere, so that they also reach both sides of a partition.
-		chosen, isRetry := r.chooseGateway(gateway, attemptCount == 0 && spend.Kind != KindValid), attemptCount > 0
-		gateway, attemptCount, retrySlots = chosen, attemptCount+1, nil
+		chosen, isRetry := r.chooseGateway(excluded, attemptCount == 0 && spend.Kind != KindValid), attemptCount > 0
+		if spend.Kind != KindRepeat { // Beyond the retention only an archive answers a repeat, so that tries each gateway, as the SDKs do.
+			excluded = excluded[:0]
+		}
+		gateway, excluded, attemptCount, retrySlots = chosen, append(excluded, chosen), attemptCount+1, nil
 		r.terminals.Go(func() {
 			if isRetry {
 				releaseSlot := sync.OnceFunc(func() { <-r.retrySlots })
@@ -149,14 +154,14 @@ func (r *Recorder) suspendGateway(gateway int) {
 	r.suspendedUntil[gateway].Store(int64(r.GetElapsed() + suspensionTime))
 }
 
-// chooseGateway returns a random gateway other than previous, preferably one that is not suspended.
-func (r *Recorder) chooseGateway(previous int, acceptsSuspended bool) (gateway int) {
+// chooseGateway returns a random gateway, preferably one that is neither in excluded nor suspended.
+func (r *Recorder) chooseGateway(excluded []int, acceptsSuspended bool) (gateway int) {
 	const maxDrawCount = 16
 	for range maxDrawCount {
 		gateway = r.drawGateway()
 		until := Millis(r.suspendedUntil[gateway].Load())
 		switch {
-		case gateway == previous:
+		case slices.Contains(excluded, gateway):
 		case until == 0 || acceptsSuspended:
 			return gateway
 		case until <= r.GetElapsed():
