@@ -8,7 +8,7 @@ Most are by reading. The table says where a test or a run supports one.
 | Change | Defect | Evidence | State |
 |---|---|---|---|
 | cfb16226, expired provisional entries (R15) | A halt. After the documented vouch for 2 of 10 validators, a final and expired payment had at most f votes. Survivors without a lock rejected it, and those with one vetoed its omission. The author's test vouched for all, so no quorum needed a survivor | A replica test, which passes without registers | Fixed by 69263cf6: a report states lost votes |
-| 4366002a, batch certificates (R23) | A wrong answer in TypeScript. The epoch 2^64 + 4096 is exact as a double, and was hashed as 4096. So a gateway could move an old payment after the start of a sale | The conversion was run; no end-to-end test | TS_STATE |
+| 4366002a, batch certificates (R23) | A wrong answer in TypeScript. The epoch 2^64 + 4096 is exact as a double, and was hashed as 4096. So a gateway could move an old payment after the start of a sale | The conversion was run; no end-to-end test | Fixed by b3a44a77 |
 | 751f11a1, renewals (KB9) | An empty list counted as "unpaid". At peak load the index holds 267 s, which is less than the default lifetime of a request. A request without an expiry was renewed at once | A test for the second | Fixed by bab6c0a8 |
 | The design of key records (R26) | "First" and "latest" went by account index, and one checkpoint assigns those by key bytes. A thief could have ground a record that precedes a final one | Reading | Fixed before the code landed |
 | 957a3fec, fares | A completion above the captured amount was no reported loss. An absent deadline register, which has no proof, allowed a second reserve file | Reading | FARE_STATE |
