@@ -11,8 +11,8 @@ Most are by reading. The table says where a test or a run supports one.
 | 4366002a, batch certificates (R23) | A wrong answer in TypeScript. The epoch 2^64 + 4096 is exact as a double, and was hashed as 4096. So a gateway could move an old payment after the start of a sale | The conversion was run; no end-to-end test | Fixed by b3a44a77 |
 | 751f11a1, renewals (KB9) | An empty list counted as "unpaid". At peak load the index holds 267 s, which is less than the default lifetime of a request. A request without an expiry was renewed at once | A test for the second | Fixed by bab6c0a8 |
 | The design of key records (R26) | "First" and "latest" went by account index, and one checkpoint assigns those by key bytes. A thief could have ground a record that precedes a final one | Reading | Fixed before the code landed |
-| 957a3fec, fares | A completion above the captured amount was no reported loss. An absent deadline register, which has no proof, allowed a second reserve file | Reading | FARE_STATE |
-| 90a4f631, admission | The requests of a pause get status 429 | [The promise check](check-of-wire-version-9.md) | PAUSE_STATE |
+| 957a3fec, fares | A completion above the captured amount was no reported loss. An absent deadline register, which has no proof, allowed a second reserve file | Reading | Fixed by 32b27722 |
+| 90a4f631, admission | The requests of a pause get status 429 | [The promise check](check-of-wire-version-9.md) | Fixed by 75d231a0 |
 
 ## No defect found
 
