@@ -183,3 +183,22 @@ func TestTillVerifiesTheAnswerOfTheRefundService(t *testing.T) {
 		require.Equal(t, EvidenceAttestations, requireValue(requestRefund(100, false, f.serveHonestly)).Evidence)
 	})
 }
+
+func TestMissingOrOlderFileOfRefundsIsAnError(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		path := wallet.config.Path + walletlog.RefundsSuffix
+		requireRefund(t, wallet, f.newRefund(350, "a", 100), false)
+		older := requireValue(os.ReadFile(path))
+		requireRefund(t, wallet, f.newRefund(350, "b", 250), false)
+		current := requireValue(os.ReadFile(path))
+		require.NoError(t, wallet.rewriteLog())
+		wallet = f.reopenWallet(t, wallet, f.serveHonestly)
+		require.NoError(t, os.Remove(path))
+		requireRefundError(t, wallet, f.newRefund(350, "c", 100), "missing or older")
+		require.NoError(t, os.WriteFile(path, older, 0o600))
+		requireRefundError(t, wallet, f.newRefund(350, "c", 100), "missing or older")
+		require.NoError(t, os.WriteFile(path, current, 0o600))
+		requireRefundError(t, wallet, f.newRefund(350, "c", 100), CodeRefundExceedsSale)
+	})
+}

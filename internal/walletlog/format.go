@@ -2,7 +2,7 @@ package walletlog
 
 // The log is a header followed by writes. Each part ends with its big-endian CRC-32C. docs/formats/payment.md has the fields.
 //
-//	header: "voltra/wallet/4\n" | network_id 32 | payer 32 | index_generation u64 | synced_size u64 | crc
+//	header: "voltra/wallet/4\n" | network_id 32 | payer 32 | index_generation u64 | synced_size u64 | refund_count u64 | crc
 //	write:  record length u16 | 9 counters u64 | record, or nothing | crc
 //	record: 0x80 + state u8 | payment | signature 64 | handed_over_at u64 | epoch u64 | paid_at u64 | reason u8 | flags u8
 //
@@ -25,7 +25,7 @@ const (
 	currentVersion = 4
 	magic          = "voltra/wallet/4\n"
 	ownerSize      = 32 + 32
-	headerSize     = len(magic) + ownerSize + 8 + 8 + crc32.Size
+	headerSize     = len(magic) + ownerSize + 3*8 + crc32.Size
 	// writePrefixSize is the number of bytes before the record of a write.
 	writePrefixSize = 2 + 9*8
 	// recordSuffixSize is the number of bytes after the payment of a record.
@@ -58,9 +58,9 @@ func (o owner) checkEncoded(encoded []byte) error {
 	return nil
 }
 
-func encodeHeader(account owner, indexGeneration, syncedSize uint64) []byte {
-	encoded := binary.BigEndian.AppendUint64(append([]byte(magic), account.encode()...), indexGeneration)
-	return appendCRC(binary.BigEndian.AppendUint64(encoded, syncedSize), 0)
+func (l *Log) encodeHeader() []byte {
+	encoded := binary.BigEndian.AppendUint64(append([]byte(magic), l.account.encode()...), l.index.generation)
+	return appendCRC(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, l.syncedSize), l.refundCount.Load()), 0)
 }
 
 // decodeHeader returns the fieldCount integers of the header of any version, and the bytes that follow it.
@@ -80,6 +80,7 @@ type decodedLog struct {
 	walletstate.Content
 	version                     int
 	indexGeneration, syncedSize uint64
+	refundCount                 uint64
 	encodedRecords              []byte
 }
 
@@ -100,11 +101,11 @@ func decodeLog(encoded []byte, account owner) (decodedLog, error) {
 	if !bytes.HasPrefix(encoded, []byte(magic)) {
 		return decodeLegacyLog(encoded, account)
 	}
-	fields, writes, err := decodeHeader(encoded, account, 2)
+	fields, writes, err := decodeHeader(encoded, account, 3)
 	if err != nil {
 		return decodedLog{}, err
 	}
-	decoded, rest := decodedLog{version: currentVersion, indexGeneration: fields[0], syncedSize: fields[1]}, writes
+	decoded, rest := decodedLog{version: currentVersion, indexGeneration: fields[0], syncedSize: fields[1], refundCount: fields[2]}, writes
 	for write, size := decodeWrite(rest); size > 0; write, size = decodeWrite(rest) {
 		if decoded.Counters, rest = write.Counters, rest[size:]; write.Record.State != 0 {
 			decoded.Records = append(decoded.Records, write.Record)

@@ -2,7 +2,7 @@ package walletlog
 
 // The refunds of a wallet are a bbolt database beside the log. Each value ends with the CRC-32C of its key and itself.
 //
-//	refunds: sale's reference 16 | refund ID -> RefundEntry as JSON
+//	refunds: sale's reference 16 | refund ID -> RefundEntry as JSON; the bucket's sequence counts the reservations
 //	sums:    "s" | sale ID 32, or "t" | Unix day u64 | till -> the reserved and paid amount, as JSON
 //
 // An amount is reserved before its payment is signed, and is released only once no payment of it can apply.
@@ -61,18 +61,22 @@ func (e *RefundEntry) encodeSumKeys() (sale, till []byte) {
 type Refunds struct {
 	path     string
 	database *bbolt.DB
+	log      *Log
 }
 
 // OpenRefunds opens or creates the refunds of the log, whose lock covers them.
 func (l *Log) OpenRefunds() (*Refunds, error) {
-	r := &Refunds{path: l.path + RefundsSuffix}
+	r := &Refunds{path: l.path + RefundsSuffix, log: l}
 	err := r.runGuarded(func() (err error) {
 		if r.database, err = openDatabase(r.path); err != nil {
 			return err
 		}
 		return r.database.Update(func(transaction *bbolt.Tx) error {
-			_, refundsError := transaction.CreateBucketIfNotExists(refundsBucket)
+			refunds, refundsError := transaction.CreateBucketIfNotExists(refundsBucket)
 			_, sumsError := transaction.CreateBucketIfNotExists(sumsBucket)
+			if refundsError == nil && refunds.Sequence() < l.refundCount.Load() {
+				return fmt.Errorf("the file is missing or older than the wallet file (%d refunds, expected %d); copy both files together", refunds.Sequence(), l.refundCount.Load())
+			}
 			return errors.Join(refundsError, sumsError)
 		})
 	})
@@ -108,7 +112,10 @@ func (r *Refunds) ReserveRefund(added *RefundEntry, isAllowed func(RefundSums) b
 			return err
 		}
 		sums = RefundSums{sums.Sale + added.Amount, sums.Till + added.Amount}
-		return errors.Join(writeSums(transaction, added, sums), writeValue(transaction.Bucket(refundsBucket), added.encodeKey(), added))
+		refunds := transaction.Bucket(refundsBucket)
+		count, err := refunds.NextSequence()
+		transaction.OnCommit(func() { r.log.refundCount.Store(count) }) // Concurrent commits can store an earlier count, which is valid too.
+		return errors.Join(err, writeSums(transaction, added, sums), writeValue(refunds, added.encodeKey(), added))
 	})
 }
 

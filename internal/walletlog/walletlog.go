@@ -32,6 +32,7 @@ type Log struct {
 	lock    *flock.Flock
 
 	appendedSize atomic.Uint64 // bytes after the header
+	refundCount  atomic.Uint64 // reservations in the file of refunds, so that an older one is an error
 	failure      atomic.Pointer[error]
 
 	syncMutex  sync.Mutex // guards syncedSize, the header and the replacement of file
@@ -97,6 +98,7 @@ func (l *Log) loadContent() (walletstate.Content, error) {
 	if err != nil {
 		return walletstate.Content{}, err
 	}
+	l.refundCount.Store(decoded.refundCount)
 	// Unsynced records are readable but not durable, and after a failed fsync no later one writes them.
 	if decoded.version < currentVersion || uint64(len(decoded.encodedRecords)) > decoded.syncedSize || decoded.indexGeneration != l.index.generation {
 		return decoded.Content, l.replaceFile(decoded.Content)
@@ -150,7 +152,7 @@ func (l *Log) syncFile() error {
 	if err := l.recordFailure(errors.Join(l.file.Sync(), l.checkPath())); err != nil {
 		return err
 	}
-	_, err := l.file.WriteAt(encodeHeader(l.account, l.index.generation, l.syncedSize), 0)
+	_, err := l.file.WriteAt(l.encodeHeader(), 0)
 	return l.recordFailure(err)
 }
 
@@ -184,7 +186,7 @@ func (l *Log) replaceFile(content walletstate.Content) error {
 			return err
 		}
 	}
-	if err := atomicfile.Replace(l.path, 0o600, encodeHeader(l.account, l.index.generation, l.syncedSize), encoded); err != nil {
+	if err := atomicfile.Replace(l.path, 0o600, l.encodeHeader(), encoded); err != nil {
 		return err
 	}
 	return l.openFile()

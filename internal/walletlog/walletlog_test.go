@@ -44,7 +44,7 @@ func writeExample(t testing.TB, path string) []byte {
 func TestOpenDropsTornTail(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "wallet")
 	encoded := writeExample(t, path)
-	copy(encoded, encodeHeader(owner{network, payer}, 0, 0)) // No record is synced.
+	copy(encoded, (&Log{account: owner{network, payer}}).encodeHeader()) // No record is synced.
 	for size := startSize; size <= len(encoded); size += 43 {
 		require.NoError(t, os.WriteFile(path, encoded[:size], 0o600))
 		expected := slices.Clone(records[:(size-startSize)/writeSize])
