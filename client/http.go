@@ -119,14 +119,16 @@ func newStatusError(response *http.Response, content []byte) *statusError {
 	var problem payment.Problem
 	if decodeJSON(content, &problem) != nil {
 		problem = payment.Problem{}
-	} else if !codePattern.MatchString(problem.Code) {
+	}
+	problem.Status = response.StatusCode
+	return sanitizeProblem(problem, failover.ParseRetryAfter(response.Header.Get("Retry-After"), response.Header.Get(payment.RetryAfterMillisHeader)))
+}
+
+func sanitizeProblem(problem payment.Problem, retryAfter time.Duration) *statusError {
+	if !codePattern.MatchString(problem.Code) {
 		problem.Code = ""
 	}
-	failure := &statusError{Problem: payment.Problem{
-		Status: response.StatusCode, Code: problem.Code, Detail: sanitizeText(problem.Detail),
-	}}
-	failure.retryAfter = failover.ParseRetryAfter(response.Header.Get("Retry-After"), response.Header.Get(payment.RetryAfterMillisHeader))
-	return failure
+	return &statusError{payment.Problem{Status: problem.Status, Code: problem.Code, Detail: sanitizeText(problem.Detail)}, retryAfter}
 }
 
 // sanitizeText keeps a gateway from writing escape sequences or extra lines into a log.

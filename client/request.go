@@ -33,7 +33,10 @@ func (s *submission) runRequest(request failover.Request, hasDeclined bool) {
 	gateway, waitEnd := c.config.Gateways[request.Gateway], time.Now().Add(request.Wait)
 	var result reply
 	void := s.void
-	if s.subject != "" {
+	if s.group != nil {
+		s.group.runRequest(ctx, request)
+		return
+	} else if s.subject != "" {
 		result = s.observeOutcome(ctx, request)
 	} else if s.signed.IsOfReserve() && void == nil {
 		result, hasDeclined = s.postReservePayment(ctx, request), false
@@ -157,7 +160,8 @@ func (s *submission) recordDecline(ctx context.Context, gateway int, err error) 
 	return false
 }
 
-func (s *submission) classifyFailure(ctx context.Context, gateway string, err error) reply {
+// classifyRequestError sends no request.
+func classifyRequestError(err error) reply {
 	result := reply{answer: failover.Answer{Kind: failover.AnswerFailed}, err: err}
 	failure, hasStatus := errors.AsType[*statusError](err)
 	if hasStatus {
@@ -171,7 +175,14 @@ func (s *submission) classifyFailure(ctx context.Context, gateway string, err er
 		result.answer.Kind = failover.AnswerDeclined
 	case failure.Status == http.StatusTooManyRequests, failure.Status == http.StatusServiceUnavailable:
 		result.answer.Kind, result.answer.IsOverloaded = failover.AnswerUnavailable, failure.Status == http.StatusTooManyRequests
-	case failure.Status == http.StatusBadRequest:
+	}
+	return result
+}
+
+// classifyFailure is classifyRequestError, and finds the cause of HTTP 400.
+func (s *submission) classifyFailure(ctx context.Context, gateway string, err error) reply {
+	result := classifyRequestError(err)
+	if failure, hasStatus := errors.AsType[*statusError](err); hasStatus && failure.Code != "" && failure.Status == http.StatusBadRequest {
 		// Only a validly signed payment becomes final, so the signature needs no check until now.
 		if _, err := s.signed.Verify(s.client.config.Network.GetID()); err != nil && s.subject == "" {
 			result.err = err
@@ -224,24 +235,30 @@ func (s *submission) recordReply(request failover.Request, result *reply) bool {
 	c := s.client
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now, gateway := time.Now(), c.config.Gateways[request.Gateway]
+	now := time.Now()
 	if s.attempt.GetVerdict() == failover.VerdictOpen {
-		s.recordNotices(&result.response)
-		s.recordClaim(now, request.Gateway, result)
-		switch {
-		case result.answer.Kind == failover.AnswerVerified:
-			s.result.setOutcome(&result.response, result.evidence, gateway)
-			s.result.voidStatus = result.voidStatus
-			s.result.setRepeat(&result.response, s.sale, s.startTime, now)
-		case errors.Is(result.err, payment.ErrInvalidSignature):
-			s.cause = result.err
-		case rankCause(result.err) >= rankCause(s.cause):
-			s.cause = fmt.Errorf("gateway %s: %w", gateway, result.err)
-		}
+		s.applyReply(now, request, result)
 	}
 	s.attempt.HandleAnswer(now, request, result.answer)
 	s.wakeCaller()
 	return s.attempt.GetVerdict() == failover.VerdictOpen
+}
+
+// applyReply requires the mutex, and that the submission has no outcome yet.
+func (s *submission) applyReply(now time.Time, request failover.Request, result *reply) {
+	gateway := s.client.config.Gateways[request.Gateway]
+	s.recordNotices(&result.response)
+	s.recordClaim(now, request.Gateway, result)
+	switch {
+	case result.answer.Kind == failover.AnswerVerified:
+		s.result.setOutcome(&result.response, result.evidence, gateway)
+		s.result.voidStatus = result.voidStatus
+		s.result.setRepeat(&result.response, s.sale, s.startTime, now)
+	case errors.Is(result.err, payment.ErrInvalidSignature):
+		s.cause = result.err
+	case rankCause(result.err) >= rankCause(s.cause):
+		s.cause = fmt.Errorf("gateway %s: %w", gateway, result.err)
+	}
 }
 
 func (r *Result) setOutcome(response *payment.Response, evidence Evidence, gateway string) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,6 +67,7 @@ type submission struct {
 	void           *payment.Void // replaces the payment in every request, unless it is nil
 	expiryVoid     *payment.Void // follows the decline "expired", unless it is nil
 	subject        string        // empty unless the submission is an observation
+	group          *paymentGroup // nil unless the submission stands for that group, and has no result of its own
 	endsAt         claimSet
 	startTime      time.Time
 	sale           Sale
@@ -120,13 +122,19 @@ func (s *submission) runUntilOutcome(ctx context.Context, expected Sale) (Result
 	return result, err
 }
 
+func (s *submission) checkSale() error {
+	err := s.sale.checkPayment(&s.signed.Payment)
+	if err == nil && s.sale.needsStart && s.void == nil {
+		return ErrSaleNotBegun
+	}
+	return err
+}
+
 func (s *submission) awaitOutcome(ctx context.Context) (Result, error) {
 	c := s.client
 	defer close(s.returned)
-	if err := s.sale.checkPayment(&s.signed.Payment); err != nil {
+	if err := s.checkSale(); err != nil {
 		return s.result, err
-	} else if s.sale.needsStart && s.void == nil {
-		return s.result, ErrSaleNotBegun
 	}
 	if ctx.Err() != nil {
 		return s.result, s.newUnknownError(context.Cause(ctx))
@@ -138,10 +146,10 @@ func (s *submission) awaitOutcome(ctx context.Context) (Result, error) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	s.startTime, s.attempt = now, c.terminal.Begin(now, deadline)
+	s.startTime, s.attempt = cmp.Or(s.startTime, now), c.terminal.Begin(now, deadline)
 	s.attempt.SetPayer(s.signed.Payer)
 	s.attempt.SetPaymentID(s.id)
-	if (c.config.OnContested != nil || c.config.OnDeclined != nil) && s.void == nil && s.subject == "" {
+	if (c.config.OnContested != nil || c.config.OnDeclined != nil) && s.void == nil && s.subject == "" && s.group == nil {
 		pollContext, cancel := context.WithCancel(ctx)
 		defer cancel()
 		go s.pollNotices(pollContext)
@@ -193,7 +201,7 @@ func (s *submission) wakeCaller() {
 }
 
 func (s *submission) getError() error {
-	switch isVerified := s.attempt.GetVerdict() == failover.VerdictVerified; {
+	switch isVerified := s.result.Evidence != ""; {
 	case isVerified && s.result.Status.IsPaid():
 		return nil
 	case isVerified:

@@ -19,7 +19,7 @@ const saleMismatchHelp = "\nExit code 5 with \"does not match the sale\" means t
 
 func newPaymentCommand() *cobra.Command {
 	command := &cobra.Command{Use: "payment", Short: "Request, wait for, send, submit, cancel, refund and look up payments"}
-	command.AddCommand(newPaymentRequestCommand(), newPaymentWaitCommand(), newPaymentSendCommand(), newPaymentSignCommand(), newPaymentSubmitCommand(), newPaymentCancelCommand(), newPaymentRefundCommand(), newPaymentLookupCommand())
+	command.AddCommand(newPaymentRequestCommand(), newPaymentWaitCommand(), newPaymentSendCommand(), newPaymentSignCommand(), newPaymentSubmitCommand(), newPaymentSubmitBatchCommand(), newPaymentCancelCommand(), newPaymentRefundCommand(), newPaymentLookupCommand())
 	return command
 }
 

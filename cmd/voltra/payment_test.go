@@ -133,6 +133,7 @@ func TestPaymentCommands(t *testing.T) {
 		{"invalid input", checkInvalidInput},
 		{"concurrent wallet", checkConcurrentWallet},
 		{"two devices", checkTwoDevices},
+		{"shuffled batch", checkShuffledBatch},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(newPayerFixture(t, network, walletIndex)) })
 	}

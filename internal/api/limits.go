@@ -11,7 +11,7 @@ import (
 
 func (s *Server) newLimiter(serveAdmitted http.HandlerFunc) *httplimit.Limiter {
 	return httplimit.New(httplimit.Config{
-		Limits: s.config.Limits, Logger: s.config.Logger, ReplyTimeout: replyTimeout, SubmissionPath: submitPath, SharedBodyPath: genesisPath,
+		Limits: s.config.Limits, Logger: s.config.Logger, ReplyTimeout: replyTimeout, SubmissionPaths: []string{submitPath, batchPath}, SharedBodyPath: genesisPath,
 		ServeAdmitted: serveAdmitted, RejectRequest: s.rejectForMemory, RejectExcess: s.rejectExcess, IsDeferrableQuery: s.isUnpaidSale,
 		RejectHeaders: s.rejectHeaders, OnAbort: func() { s.metrics.countProblem(errMemoryLimit) },
 	})

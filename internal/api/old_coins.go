@@ -118,7 +118,8 @@ func (s *Server) attestBySpendProof(ctx context.Context, submitted *lane.Payment
 		return
 	}
 	observation := gateway.Submission{Payment: submitted, Attestors: attestors, IsObservation: true, SpendProof: proof}
-	if attested, _ := s.awaitReply(ctx, observation, slot, spendProofTimeout); attested.Attestations != nil {
+	queued, _ := s.queueSubmission(observation, slot, spendProofTimeout) // Without room, the reply is pending.
+	if attested := s.awaitReply(ctx, queued); attested.Attestations != nil {
 		*reply = attested
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"voltra.dev/voltra/internal/admission"
 	"voltra.dev/voltra/internal/gateway"
@@ -34,7 +33,7 @@ func newRejection(failure *problem) rejection {
 
 func listOverloadRejections() (rejections []rejection) {
 	for delay := admission.MinRetryAfter; delay <= admission.MaxRetryAfter; delay += admission.MinRetryAfter {
-		failure := newProblem(http.StatusTooManyRequests, errOverloaded.Code, "%s", errOverloaded.Detail).setRetryAfter(int((delay + time.Second - 1) / time.Second))
+		failure := newProblem(http.StatusTooManyRequests, errOverloaded.Code, "%s", errOverloaded.Detail).setRetryAfter(delay)
 		failure.header.Set(payment.RetryAfterMillisHeader, strconv.FormatInt(delay.Milliseconds(), 10))
 		rejections = append(rejections, newRejection(failure))
 	}

@@ -25,6 +25,7 @@ var errPaymentNotFound = newProblem(http.StatusNotFound, "payment_not_found", "t
 
 func (s *Server) registerPaymentRoutes() {
 	s.mux.HandleFunc(http.MethodPost+" "+submitPath, s.serveSubmission)
+	s.mux.HandleFunc(http.MethodPost+" "+batchPath, s.serveBatch)
 	s.mux.HandleFunc(http.MethodPost+" "+voidPath, s.serveSubmission)
 	s.mux.HandleFunc(http.MethodPost+" "+outcomePath, s.serveOutcome)
 	registerRoute(s, huma.Operation{
@@ -33,6 +34,7 @@ func (s *Server) registerPaymentRoutes() {
 		Description: "With wait_ms, it also waits for a payment that this validator does not know yet.",
 	}, s.getPayment)
 	s.describePaymentRoutes()
+	describeBatchRoute(s.routes.OpenAPI())
 	describeOutcomeRoute(s.routes.OpenAPI())
 }
 

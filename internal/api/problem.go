@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -22,8 +23,9 @@ const (
 // problem is a payment.Problem that huma can write. It is immutable.
 type problem struct {
 	payment.Problem
-	body   []byte
-	header http.Header
+	body       []byte
+	header     http.Header
+	retryAfter time.Duration
 }
 
 var (
@@ -63,14 +65,14 @@ func newProblem(status int, code, format string, arguments ...any) *problem {
 	var body bytes.Buffer
 	_ = huma.DefaultJSONFormat.Marshal(&body, &created.Problem) // It has only strings and an integer.
 	if created.body = body.Bytes(); status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
-		return created.setRetryAfter(1)
+		return created.setRetryAfter(time.Second)
 	}
 	return created
 }
 
 // setRetryAfter completes the construction of p.
-func (p *problem) setRetryAfter(seconds int) *problem {
-	p.header = http.Header{"Retry-After": {strconv.Itoa(seconds)}}
+func (p *problem) setRetryAfter(delay time.Duration) *problem {
+	p.retryAfter, p.header = delay, http.Header{"Retry-After": {strconv.Itoa(int((delay + time.Second - 1) / time.Second))}}
 	return p
 }
 

@@ -8,12 +8,9 @@ import (
 	"os"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/httplimit"
-	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
 
@@ -40,11 +37,9 @@ type submitInput struct {
 	certificateClock time.Time
 	waitMillis       int64
 	isLowPriority    bool
-	// isSaturated is a result: the gateway is at a limit that its processors have caused.
-	isSaturated bool
 }
 
-// serveSubmission is the only handler that huma does not call. Its deep call stack would double the
+// serveSubmission is not called by huma, whose deep call stack would double the
 // stack of every waiting submission. See journal/api-cost.md.
 func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Request) {
 	passed, isPassed := s.StartSubmission(request)
@@ -53,20 +48,19 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	defer passed.FinishResponse()
-	input := submitInput{isLowPriority: httplimit.IsLowPriority(request.URL.RawQuery)}
+	submitted := new(requestSubmission)
 	if request.URL.Path == voidPath {
-		input.void = new(payment.Void)
+		submitted.void = new(payment.Void)
 	}
-	var output *paymentOutput
-	failure := s.parseSubmission(request, &input)
-	if failure == nil {
-		output, failure = s.submitPayment(request.Context(), &input)
+	if submitted.failure = s.parseSubmission(request, &submitted.submitInput); submitted.failure == nil {
+		s.submitAll(request.Context(), submitted)
 	}
-	if failure != nil {
-		passed.RecordFailure(input.isSaturated)
-		s.writeProblem(writer, failure)
+	if submitted.failure != nil {
+		passed.RecordFailure(submitted.isSaturated)
+		s.writeProblem(writer, submitted.failure)
 		return
 	}
+	output := newPaymentOutput(s.buildSingleResponse(request.Context(), submitted))
 	body := responsePool.Get().(*[]byte)
 	defer responsePool.Put(body)
 	*body = append(output.Body.AppendJSON((*body)[:0]), '\n')
@@ -74,11 +68,15 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 }
 
 func (s *Server) parseSubmission(request *http.Request, input *submitInput) *problem {
-	failure := readPayment(request.Body, input)
-	if failure != nil {
+	if failure := readPayment(request.Body, input); failure != nil {
 		return failure
 	}
+	return s.parseParameters(request, input)
+}
+
+func (s *Server) parseParameters(request *http.Request, input *submitInput) (failure *problem) {
 	var err error
+	input.isLowPriority = httplimit.IsLowPriority(request.URL.RawQuery)
 	query := request.URL.Query()
 	if text := query.Get("wait_ms"); text != "" {
 		if input.waitMillis, err = strconv.ParseInt(text, 10, 64); err != nil || input.waitMillis < 0 {
@@ -104,6 +102,17 @@ func parseCertificateClock(text string) (time.Time, *problem) {
 	return time.Unix(int64(seconds), 0), nil
 }
 
+// newReadProblem describes a body that is empty, or whose read has failed with err.
+func newReadProblem(err error) *problem {
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return errBodyTimeout
+	case err != nil && !errors.Is(err, io.EOF):
+		return newProblem(http.StatusBadRequest, codeMalformed, "cannot read request body: %.200v", err)
+	}
+	return newProblem(http.StatusBadRequest, codeMalformed, "request body is required")
+}
+
 func readPayment(body io.Reader, input *submitInput) *problem {
 	buffer := bodyPool.Get().(*bodyBuffer)
 	defer bodyPool.Put(buffer)
@@ -118,12 +127,8 @@ func readPayment(body io.Reader, input *submitInput) *problem {
 	switch {
 	case length > maxBodyBytes:
 		return errBodyTooLarge
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return errBodyTimeout
-	case !errors.Is(err, io.EOF):
-		return newProblem(http.StatusBadRequest, codeMalformed, "cannot read request body: %.200v", err)
-	case length == 0:
-		return newProblem(http.StatusBadRequest, codeMalformed, "request body is required")
+	case !errors.Is(err, io.EOF) || length == 0:
+		return newReadProblem(err)
 	}
 	if err := input.decodeBody(buffer[:length]); err != nil {
 		return newProblem(http.StatusBadRequest, "malformed_payment", "%v", err)
@@ -131,54 +136,15 @@ func readPayment(body io.Reader, input *submitInput) *problem {
 	return nil
 }
 
-// awaitReply queues submission, and returns the zero Reply, which is pending, if none arrives.
-// completeSubmission releases slot, also if the client disconnects first.
-func (s *Server) awaitReply(ctx context.Context, submission gateway.Submission, slot *httplimit.ClientReservation, wait time.Duration) (reply gateway.Reply, isQueued bool) {
-	now := time.Now()
-	requestID, replies := s.submissions.addRequest(now, submission.Payment, slot)
-	submission.RequestID, submission.Deadline, submission.IsCancelled = requestID, now.Add(wait), new(atomic.Bool)
-	defer submission.IsCancelled.Store(true)
-	if !s.config.Backend.Submit(submission) {
-		s.completeSubmission(now, &gateway.Reply{RequestID: requestID}, false)
-		return reply, false
-	}
-	reply, isReceived := httplimit.ReceiveValue(ctx, replies, wait+replyTimeout)
-	if !isReceived && httplimit.IsWaitPreempted(ctx) {
-		s.metrics.recordRejection(errTooManyWaiting) // The answer is pending, because the payment is admitted.
-	}
-	return reply, true
-}
-
-func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymentOutput, *problem) {
-	if !s.config.Backend.IsReady() {
-		return nil, errNotReady
-	}
-	slot := httplimit.AcquireWaitingSlot(ctx, s.PaymentQuota.Waiting)
-	if slot == nil {
-		return nil, errTooManyWaiting
-	}
-	submitted := lane.NewPayment(s.config.NetworkID, &input.signed)
-	if failure := s.verifySubmission(&submitted, input.void); failure != nil {
-		slot.ReleaseAmount()
-		return nil, failure
-	}
-	submission := gateway.Submission{Payment: &submitted, Void: input.void, Attestors: input.attestors, CertificateClock: input.certificateClock, IsLowPriority: input.isLowPriority}
-	reply, isQueued := s.awaitReply(ctx, submission, slot, s.limitWait(input.waitMillis))
-	if !isQueued {
-		return nil, errOverloaded
-	}
-	if reply.Decline != "" {
-		input.isSaturated = reply.IsAtLimit && reply.Overload == gateway.OverloadProcessors
-		return nil, s.chooseDecline(&reply)
-	}
-	reply.Outcome.ID = submitted.ID
+// buildSingleResponse is completeResponse after resolveOldCoin, if the reply needs that.
+func (s *Server) buildSingleResponse(ctx context.Context, submitted *requestSubmission) payment.Response {
 	var rival *payment.Rival
-	isUnattested := (reply.Outcome.Reason == payment.ReasonConflict || reply.Outcome.Status == payment.StatusDuplicate) && len(input.attestors) > 0 && reply.Attestations == nil
+	reply := &submitted.reply
+	isUnattested := (reply.Outcome.Reason == payment.ReasonConflict || reply.Outcome.Status == payment.StatusDuplicate) && len(submitted.attestors) > 0 && reply.Attestations == nil
 	if reply.IsForgotten || isUnattested {
-		rival = s.resolveOldCoin(ctx, &submitted, input, &reply)
+		rival = s.resolveOldCoin(ctx, submitted.entry, &submitted.submitInput, reply)
 	}
-	response := s.buildResponse(&reply)
+	response := s.completeResponse(submitted)
 	response.Rival = rival
-	s.metrics.countSubmission(response.Status)
-	return newPaymentOutput(response), nil
+	return response
 }

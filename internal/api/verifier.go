@@ -28,21 +28,24 @@ type signatureGroup struct {
 	verified chan struct{}
 }
 
-// verifySignature reports whether item is valid. Its first caller in each group verifies that group.
-func (v *signatureVerifier) verifySignature(item edverify.Item) bool {
+// verifySignatures reports whether each of items is valid. The result is read-only. Its first caller in each group verifies that group.
+func (v *signatureVerifier) verifySignatures(items []edverify.Item) (isValid []bool) {
+	if len(items) == 0 {
+		return nil
+	}
 	v.mutex.Lock()
 	if v.open == nil {
 		v.open = &signatureGroup{verified: make(chan struct{})}
 	}
 	group, index, delay := v.open, len(v.open.items), verifyInterval-time.Since(v.lastStart)
-	group.items = append(group.items, item)
+	group.items = append(group.items, items...)
 	v.mutex.Unlock()
 	if index == 0 {
 		time.Sleep(delay)
 		v.verifyOpenGroup()
 	}
 	<-group.verified
-	return group.isValid[index]
+	return group.isValid[index : index+len(items)]
 }
 
 func (v *signatureVerifier) verifyOpenGroup() {

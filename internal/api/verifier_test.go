@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"voltra.dev/voltra/internal/edverify"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
@@ -19,7 +20,7 @@ func TestInvalidSignatureDoesNotAffectItsGroup(t *testing.T) {
 				signed.Amount++
 			}
 			submitted := lane.NewPayment(testNetwork, &signed)
-			if verifier.verifySignature(submitted.GetSignatureItem()) != isValid {
+			if verifier.verifySignatures([]edverify.Item{submitted.GetSignatureItem()})[0] != isValid {
 				t.Errorf("payment %d: expected validity %t", sequence, isValid)
 			}
 		}

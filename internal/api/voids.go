@@ -4,7 +4,6 @@ import (
 	"net/http"
 
 	"voltra.dev/voltra/internal/edverify"
-	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
 
@@ -22,26 +21,29 @@ func (i *submitInput) decodeBody(body []byte) error {
 	return err
 }
 
-// verifySubmission checks the signatures of void, or that of submitted if void is nil.
-// It conceals the credentials of a valid void, so that no other validator can turn a cancellation into its payment.
-func (s *Server) verifySubmission(submitted *lane.Payment, void *payment.Void) *problem {
-	if void == nil {
-		for _, item := range submitted.AppendSignatureItems(make([]edverify.Item, 0, 2), s.config.NetworkID, submitted.ID) {
-			if !s.verifier.verifySignature(item) {
-				return errInvalidSignature
-			}
-		}
+// appendSignatureItems appends the signatures of the void of submitted, or else those of its payment.
+func (s *Server) appendSignatureItems(items []edverify.Item, submitted *requestSubmission) []edverify.Item {
+	if submitted.void != nil {
+		return submitted.void.AppendSignatureItems(items, submitted.entry.ID)
+	}
+	return submitted.entry.AppendSignatureItems(items, s.config.NetworkID, submitted.entry.ID)
+}
+
+// acceptSignatures takes the result of their verification. It conceals the credentials of a valid void, so that no other
+// validator can turn a cancellation into its payment.
+func (s *Server) acceptSignatures(submitted *requestSubmission, areValid bool) *problem {
+	switch {
+	case !areValid && submitted.void == nil:
+		return errInvalidSignature
+	case !areValid:
+		return errInvalidProof
+	case submitted.void == nil:
 		return nil
 	}
-	for _, item := range void.AppendSignatureItems(nil, submitted.ID) {
-		if !s.verifier.verifySignature(item) {
-			return errInvalidProof
-		}
-	}
-	concealed, err := void.ConcealCredentials(s.config.NetworkID)
+	concealed, err := submitted.void.ConcealCredentials(s.config.NetworkID)
 	if err != nil {
 		return errInvalidProof
 	}
-	*void, submitted.Signature = concealed, concealed.Target.Signature
+	*submitted.void, submitted.entry.Signature = concealed, concealed.Target.Signature
 	return nil
 }

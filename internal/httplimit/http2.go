@@ -46,7 +46,7 @@ func (h http2Limits) InterceptRequest(request *http2.MetaHeadersFrame) *h2server
 	case slices.ContainsFunc(request.RegularFields(), func(field hpack.HeaderField) bool { return field.Name == "origin" }): // The answer needs CORS headers.
 	case method == http.MethodGet && h.isShedding(&l.saturation) && l.config.IsDeferrableQuery(path):
 		return l.config.RejectExcess(l.QueryQuota.AdmitRequest(h.client))
-	case method == http.MethodPost && path == l.config.SubmissionPath && h.rejectSubmission(&l.saturation, query):
+	case method == http.MethodPost && slices.Contains(l.config.SubmissionPaths, path) && h.rejectSubmission(&l.saturation, query):
 		return l.config.RejectExcess(l.PaymentQuota.AdmitRequest(h.client))
 	}
 	return nil

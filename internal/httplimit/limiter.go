@@ -31,8 +31,8 @@ type Config struct {
 	Logger *slog.Logger
 	// ReplyTimeout is how long a handler can take beyond Limits.MaxWaitMillis.
 	ReplyTimeout time.Duration
-	// SubmissionPath is the route whose excess requests get no handler over HTTP/2.
-	SubmissionPath string
+	// SubmissionPaths has the routes whose excess requests get no handler over HTTP/2.
+	SubmissionPaths []string
 	// SharedBodyPath is a route whose responses all write the same slice, and so reserve no memory for it.
 	SharedBodyPath string
 	// ServeAdmitted serves a request that is within the memory limits.

@@ -20,6 +20,8 @@ const (
 	baseRequestBytes    = 16 << 10
 	includedHeaderBytes = 2 << 10
 	headerFieldBytes    = 64
+	// parsedPaymentBytes is the memory of a further payment of a request, apart from its wait.
+	parsedPaymentBytes = 1 << 10
 	// The first unconditionalResponseBytes of a response are counted, but also written without capacity.
 	unconditionalResponseBytes = 16 << 10
 	// abortTimeout is how long an aborted request may take to end before its connection is closed. That of HTTP/2 stays open.
@@ -44,6 +46,8 @@ type openRequest struct {
 	reservedBytes, writtenBytes int
 	// hasSharedBody tells that all responses of the route write the same slice.
 	hasSharedBody bool
+	// furtherPaymentCount counts the calls of ReservePayment that have succeeded.
+	furtherPaymentCount int
 
 	mutex        sync.Mutex
 	isFinished   bool
@@ -87,7 +91,9 @@ func (l *Limiter) serveWithinMemoryLimit(writer http.ResponseWriter, request *ht
 		isAdmitted = l.clientMemory.reserveBytes(open.memory.client, class, clientBytes)
 	}
 	if isAdmitted {
-		defer l.clientMemory.releaseBytes(open.memory.client, class, clientBytes)
+		defer func() {
+			l.clientMemory.releaseBytes(open.memory.client, class, clientBytes+open.furtherPaymentCount*openPaymentBytes)
+		}()
 		isAdmitted = open.reserveBytes(requestBytes)
 	}
 	if isAdmitted {
@@ -113,6 +119,16 @@ func (r *openRequest) reserveBytes(byteCount int) bool {
 	isGranted := r.memory.increaseAmount(byteCount)
 	if isGranted {
 		r.reservedBytes += byteCount
+	}
+	return isGranted
+}
+
+// ReservePayment reports whether the client of a POST request has the memory for a further payment in it, which counts like a request.
+func (l *Limiter) ReservePayment(ctx context.Context) bool {
+	r := getOpenRequest(ctx)
+	isGranted := r.reserveBytes(parsedPaymentBytes) && l.clientMemory.reserveBytes(r.memory.client, classPayment, openPaymentBytes)
+	if isGranted {
+		r.furtherPaymentCount++
 	}
 	return isGranted
 }

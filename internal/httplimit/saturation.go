@@ -2,6 +2,7 @@ package httplimit
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -87,7 +88,8 @@ func (c *bufferedConnection) isShedding(observed *saturation) bool {
 type Submission struct {
 	observed *saturation
 	// connection can be nil.
-	connection *bufferedConnection
+	connection   *bufferedConnection
+	paymentCount int64
 }
 
 // StartSubmission applies the window of the connection of request. If isPassed, the caller must call FinishResponse.
@@ -95,25 +97,32 @@ func (l *Limiter) StartSubmission(request *http.Request) (passed Submission, isP
 	connection := getConnection(request)
 	if connection != nil {
 		_, isStream := getOpenRequest(request.Context()).ResponseWriter.(h2server.Stream)
-		isIntercepted := isStream && request.URL.Path == l.config.SubmissionPath && request.Header["Origin"] == nil
+		isIntercepted := isStream && slices.Contains(l.config.SubmissionPaths, request.URL.Path) && request.Header["Origin"] == nil
 		if !isIntercepted && connection.rejectSubmission(&l.saturation, request.URL.RawQuery) {
 			return Submission{}, false
 		}
 		connection.submissionCount.Add(1)
 	}
-	return Submission{observed: &l.saturation, connection: connection}, true
+	return Submission{observed: &l.saturation, connection: connection, paymentCount: 1}, true
+}
+
+// AddPayments counts further payments of the request in the window of its connection.
+func (p *Submission) AddPayments(count int) {
+	if p.paymentCount += int64(count); p.connection != nil {
+		p.connection.submissionCount.Add(int64(count))
+	}
 }
 
 // RecordFailure notes that the submission has failed. isSaturated tells that the processors were the cause.
-func (p Submission) RecordFailure(isSaturated bool) {
+func (p *Submission) RecordFailure(isSaturated bool) {
 	if p.connection != nil && (isSaturated || p.observed.hasBacklog.Load()) {
 		p.connection.window.recordDecline(time.Now(), p.connection.submissionCount.Load())
 	}
 }
 
 // FinishResponse notes that the response is written.
-func (p Submission) FinishResponse() {
+func (p *Submission) FinishResponse() {
 	if p.connection != nil {
-		p.connection.submissionCount.Add(-1)
+		p.connection.submissionCount.Add(-p.paymentCount)
 	}
 }

@@ -34,6 +34,7 @@ const (
 	// startTimeout covers building the key cache of 40 million wallets on a few cores.
 	startTimeout    = 15 * time.Minute
 	recoveryTimeout = 60 * time.Second
+	maxBatchSize    = 10_000
 )
 
 // Options are the flags of a benchmark.
@@ -46,6 +47,7 @@ type Options struct {
 	GeneratorProfilePath string
 	AuditLimit           int
 	UsesSDK              bool
+	BatchSize            int
 	// ValidatorCoreCount, unless it is 0, confines the validators to that many cores, and the generator to the others.
 	ValidatorCoreCount int
 	// EtcdEndpoints, unless it is empty, gives each validator a fencing register in that cluster.
@@ -69,6 +71,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.ProfilePath, "cpu-profile", o.ProfilePath, "write a CPU profile of one honest validator to `FILE`, and its heap profile to FILE.heap")
 	flags.StringVar(&o.GeneratorProfilePath, "generator-profile", o.GeneratorProfilePath, "write the same profiles of the load generator to `FILE`")
 	flags.BoolVar(&o.UsesSDK, "sdk", o.UsesSDK, "send every payment through the Go SDK, as runs with tills or a trace do; it falls behind in an overload")
+	flags.IntVar(&o.BatchSize, "batch", o.BatchSize, "submit `N` consecutive payments by each call of the Go SDK's SubmitBatch")
 	flags.IntVar(&o.ValidatorCoreCount, "validator-cores", o.ValidatorCoreCount, "confine the validators to this many cores, and the generator to the others (default: all share all)")
 	flags.StringSliceVar(&o.EtcdEndpoints, "etcd", o.EtcdEndpoints, "give each validator a fencing register in the etcd cluster at these `URLs`")
 	flags.IntVar(&o.CreatedWalletCount, "created-wallets", o.CreatedWalletCount, "number of wallets, out of --wallets, that payments create before the run")
@@ -99,6 +102,9 @@ func New(options Options, logger *slog.Logger) (*Benchmark, error) {
 	configuration.Fencing.Endpoints, configuration.Storage.DiskCapMiB = options.EtcdEndpoints, options.DiskCapMiB
 	if options.CreatedWalletCount < 0 || options.CreatedWalletCount > plan.WalletCount {
 		return nil, fmt.Errorf("--created-wallets is %d; expected 0 to the %d of --wallets", options.CreatedWalletCount, plan.WalletCount)
+	}
+	if options.BatchSize < 0 || options.BatchSize > maxBatchSize || options.BatchSize > 1 && (options.TracePath != "" || plan.Tills.GetPercent() > 0) {
+		return nil, fmt.Errorf("--batch is %d; expected 0 to %d, and at most 1 with a trace or tills", options.BatchSize, maxBatchSize)
 	}
 	if options.TracePath != "" && options.NewAccountPercent != 0 {
 		return nil, errors.New("--new-account-percent does not apply to --trace")
@@ -202,7 +208,7 @@ func (b *Benchmark) measureLoad(ctx context.Context, network *devnet.Devnet, con
 	host := faults.NewHost(network, validators, conditionsPath)
 	defer host.Close()
 	loadConfig := load.Config{
-		Network: clientNetwork, Genesis: network.Genesis, UsesSDK: b.options.UsesSDK, Links: b.plan.Links, Source: b.plan.Source, Timeout: b.plan.Timeout, Tills: b.plan.Tills,
+		Network: clientNetwork, Genesis: network.Genesis, UsesSDK: b.options.UsesSDK, BatchSize: b.options.BatchSize, Links: b.plan.Links, Source: b.plan.Source, Timeout: b.plan.Timeout, Tills: b.plan.Tills,
 		GetAddress: b.wallets.GetKey, GatewayURLs: make([][]string, b.plan.TerminalCount),
 	}
 	for terminal := range loadConfig.GatewayURLs {

@@ -46,6 +46,8 @@ type Config struct {
 	// UsesSDK sends every payment through package client, as a run with tills or a trace always does. It adds the SDK's voids and
 	// its receipt fallback. It is off because the SDK then limits the rate (journal/load-generator.md). Turn it on to measure the SDK.
 	UsesSDK bool
+	// BatchSize, if it is over 1, sends that many consecutive payments by one SubmitBatch of the first one's terminal, once the last is due.
+	BatchSize int
 	// GetAddress is optional. It reads the address of a test wallet from the key cache, which halves the cost of signing.
 	GetAddress func(wallet uint32) payment.Address
 	// GatewayURLs has the gateways of each terminal.
@@ -143,7 +145,7 @@ type generator struct {
 // holds the payments that were sent.
 func Run(ctx context.Context, config Config) (*Result, error) {
 	maxInFlightCount := maxLoopPaymentCount
-	if config.UsesSDK = config.UsesSDK || config.Tills.GetPercent() > 0 || config.Source.NeedsResults(); config.UsesSDK {
+	if config.UsesSDK = config.UsesSDK || config.BatchSize > 1 || config.Tills.GetPercent() > 0 || config.Source.NeedsResults(); config.UsesSDK {
 		maxInFlightCount = maxSDKPaymentCount
 	}
 	g := &generator{
@@ -253,14 +255,20 @@ func (g *generator) signChunks(unsigned <-chan *chunk) {
 
 func (g *generator) dispatchChunks(ctx context.Context, queued <-chan *chunk) {
 	defer close(g.completions)
+	var batch []*submission
 	for next := range queued {
 		<-next.signed
 		for index := range next.submissions {
 			current := &next.submissions[index]
-			if ctx.Err() != nil || g.UsesSDK && monitor.SleepUntil(ctx, current.dueTime) != nil {
+			if ctx.Err() != nil || g.UsesSDK && time.Until(current.dueTime) > 0 && monitor.SleepUntil(ctx, current.dueTime) != nil {
 				break
 			}
-			if g.slots <- struct{}{}; g.UsesSDK {
+			if g.slots <- struct{}{}; g.BatchSize > 1 {
+				if batch = append(batch, current); len(batch) == g.BatchSize {
+					g.startBatch(batch)
+					batch = nil
+				}
+			} else if g.UsesSDK {
 				g.inFlight.Go(func() { g.completions <- g.submitPayment(current) })
 			} else {
 				g.inFlight.Add(1)
@@ -268,6 +276,7 @@ func (g *generator) dispatchChunks(ctx context.Context, queued <-chan *chunk) {
 			}
 		}
 	}
+	g.startBatch(batch)
 	g.inFlight.Wait()
 }
 

@@ -59,3 +59,26 @@ func (g *generator) submitPayment(current *submission) *completion {
 	recordWait(&completed.record)
 	return completed
 }
+
+// startBatch submits batch in the background. Its payments all end with the last one, and their lag excludes the wait for the batch to fill.
+func (g *generator) startBatch(batch []*submission) {
+	if len(batch) == 0 {
+		return
+	}
+	g.inFlight.Go(func() {
+		dueTime := batch[len(batch)-1].dueTime
+		lag, entries := time.Since(dueTime), make([]client.BatchEntry, len(batch))
+		ctx, cancel := context.WithDeadline(context.Background(), dueTime.Add(g.Timeout))
+		defer cancel()
+		for index, current := range batch {
+			time.Sleep(g.payers.handOver(current.item, current.signed))
+			entries[index] = client.BatchEntry{Signed: &current.signed, Expected: client.ExpectAnySale()}
+		}
+		results := g.terminals[batch[0].item.Terminal].SubmitBatch(ctx, entries)
+		endOffset := time.Since(g.Start)
+		for index, current := range batch {
+			record := history.Payment{Item: current.item, Latency: endOffset - current.item.Offset, Epoch: uint32(results[index].Epoch)}
+			g.completions <- &completion{id: current.id, lag: lag, err: results[index].Err, record: record}
+		}
+	})
+}

@@ -170,8 +170,8 @@ func (c *connection) encodeQueued() {
 			}
 		}
 		_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: current.streamID, BlockFragment: c.headerBlock.Bytes(), EndHeaders: true, EndStream: len(current.Body) == 0})
-		if len(current.Body) > 0 {
-			_ = c.framer.WriteData(current.streamID, true, current.Body)
+		for rest := current.Body; len(rest) > 0; rest = rest[min(len(rest), maxFrameBytes):] {
+			_ = c.framer.WriteData(current.streamID, len(rest) <= maxFrameBytes, rest[:min(len(rest), maxFrameBytes)])
 		}
 	}
 }
@@ -194,7 +194,7 @@ func (r *pacedReader) Read(buffer []byte) (int, error) {
 func (c *connection) readFrames(socket net.Conn) error {
 	framer := http2.NewFramer(nil, bufio.NewReaderSize(&pacedReader{socket: socket}, readBufferBytes))
 	framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
-	framer.SetMaxReadFrameSize(maxRequestBytes)
+	framer.SetMaxReadFrameSize(maxFrameBytes)
 	framer.SetReuseFrames()
 	for receivedBytes := uint32(0); ; {
 		frame, err := framer.ReadFrame()

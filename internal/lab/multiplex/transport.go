@@ -23,13 +23,13 @@ import (
 
 const (
 	tickInterval = 2 * time.Millisecond
-	// The server of net/http scans all open streams of a connection for each response, so a host gets
+	// One goroutine of the server decodes a connection, so a host gets
 	// another connection for every preferredStreamCount requests in flight, up to maxConnectionCount.
 	preferredStreamCount = 256
 	maxConnectionCount   = 64
-	// maxRequestBytes is the smallest frame size that a server must accept.
-	maxRequestBytes  = 16384
-	maxResponseBytes = 4 << 20
+	// maxRequestBytes fits the initial window of a stream. maxFrameBytes is the smallest frame size that a server must accept.
+	maxRequestBytes, maxFrameBytes = initialSendWindow, 16384
+	maxResponseBytes               = 4 << 20
 )
 
 var errClosed = errors.New("the transport is closed")

@@ -1,0 +1,123 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"voltra.dev/voltra/internal/edverify"
+	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/httplimit"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/payment"
+)
+
+// requestSubmission is one payment or void of a request. Each stage of submitAll skips it once it has a failure.
+type requestSubmission struct {
+	submitInput
+	entry *lane.Payment
+	// slot is released by completeSubmission once the submission is queued, also if the client disconnects first.
+	slot   *httplimit.ClientReservation
+	queued queuedSubmission
+	// signatureEnd is the end of its signatures among those of the request.
+	signatureEnd int
+
+	failure *problem
+	reply   gateway.Reply
+	// isSaturated tells that the gateway is at a limit that its processors have caused.
+	isSaturated bool
+}
+
+func (r *requestSubmission) rejectSubmission(failure *problem) {
+	r.failure = failure
+	r.slot.ReleaseAmount()
+}
+
+// submitAll returns once each of submissions has a failure or a reply. It queues them in their order.
+func (s *Server) submitAll(ctx context.Context, submissions ...*requestSubmission) {
+	items := make([]edverify.Item, 0, len(submissions))
+	for index, submitted := range submissions {
+		submitted.entry = new(lane.NewPayment(s.config.NetworkID, &submitted.signed))
+		if !s.config.Backend.IsReady() {
+			submitted.failure = errNotReady
+		} else if index > 0 && !s.PaymentQuota.AdmitRequest(httplimit.GetClient(ctx)) { // The request has paid for the first one.
+			submitted.failure = errRateLimited
+		} else if submitted.slot = httplimit.AcquireWaitingSlot(ctx, s.PaymentQuota.Waiting); submitted.slot == nil {
+			submitted.failure = errTooManyWaiting
+		} else {
+			items = s.appendSignatureItems(items, submitted)
+		}
+		submitted.signatureEnd = len(items)
+	}
+	isValid, signatureStart := s.verifier.verifySignatures(items), 0
+	for _, submitted := range submissions {
+		if submitted.failure == nil {
+			s.queueVerified(submitted, !slices.Contains(isValid[signatureStart:submitted.signatureEnd], false))
+		}
+		signatureStart = submitted.signatureEnd
+	}
+	for _, submitted := range submissions {
+		if submitted.failure != nil {
+			continue
+		}
+		reply := &submitted.reply
+		*reply = s.awaitReply(ctx, submitted.queued)
+		if reply.Outcome.ID = submitted.entry.ID; reply.Decline != "" {
+			submitted.failure, submitted.isSaturated = s.chooseDecline(reply), reply.IsAtLimit && reply.Overload == gateway.OverloadProcessors
+		}
+	}
+}
+
+func (s *Server) queueVerified(submitted *requestSubmission, isSigned bool) {
+	if failure := s.acceptSignatures(submitted, isSigned); failure != nil {
+		submitted.rejectSubmission(failure)
+		return
+	}
+	var isQueued bool
+	submitted.queued, isQueued = s.queueSubmission(gateway.Submission{
+		Payment: submitted.entry, Void: submitted.void, Attestors: submitted.attestors, CertificateClock: submitted.certificateClock, IsLowPriority: submitted.isLowPriority,
+	}, submitted.slot, s.limitWait(submitted.waitMillis))
+	if !isQueued {
+		submitted.failure = errOverloaded
+	}
+}
+
+// queuedSubmission is the argument of awaitReply.
+type queuedSubmission struct {
+	replies     <-chan gateway.Reply
+	deadline    time.Time
+	isCancelled *atomic.Bool
+}
+
+// queueSubmission passes submission to the event loop, if that has room. In both cases completeSubmission releases slot.
+func (s *Server) queueSubmission(submission gateway.Submission, slot *httplimit.ClientReservation, wait time.Duration) (queued queuedSubmission, isQueued bool) {
+	now := time.Now()
+	submission.RequestID, queued.replies = s.submissions.addRequest(now, submission.Payment, slot)
+	submission.Deadline, submission.IsCancelled = now.Add(wait), new(atomic.Bool)
+	queued.deadline, queued.isCancelled = submission.Deadline.Add(replyTimeout), submission.IsCancelled
+	if isQueued = s.config.Backend.Submit(submission); !isQueued {
+		s.completeSubmission(now, &gateway.Reply{RequestID: submission.RequestID}, false)
+	}
+	return queued, isQueued
+}
+
+// awaitReply returns the zero Reply, which is pending, if none arrives.
+func (s *Server) awaitReply(ctx context.Context, queued queuedSubmission) gateway.Reply {
+	defer queued.isCancelled.Store(true)
+	if len(queued.replies) > 0 {
+		return <-queued.replies
+	}
+	reply, isReceived := httplimit.ReceiveValue(ctx, queued.replies, time.Until(queued.deadline))
+	if !isReceived && httplimit.IsWaitPreempted(ctx) {
+		s.metrics.recordRejection(errTooManyWaiting) // The answer is pending, because the payment is admitted.
+	}
+	return reply
+}
+
+// completeResponse returns the answer to a submission without a failure.
+func (s *Server) completeResponse(submitted *requestSubmission) payment.Response {
+	response := s.buildResponse(&submitted.reply)
+	s.metrics.countSubmission(response.Status)
+	return response
+}
