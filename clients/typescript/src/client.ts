@@ -1,6 +1,7 @@
 import { type Account, queryAccount, queryCertifiedAccount, queryUnverifiedAccount } from "./account.js";
 import { decodeAddress, encodeAddress } from "./address.js";
 import { Attestors } from "./attestors.js";
+import { type BatchEntry, type BatchOptions, submitBatch } from "./batch.js";
 import { beginSale } from "./begin_sale.js";
 import { type Bytes, decodeHex, encodeHex } from "./bytes.js";
 import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
@@ -64,6 +65,14 @@ export class Client {
     checkSale(signed, sale);
     const paymentId = await computePaymentId(this.#context.network.id, signed);
     return new Submission(this.#context, signed, paymentId, sale, options).awaitResult();
+  }
+
+  /**
+   * Is submitPayment for any number of payments, in any order, and resolves like Promise.allSettled. Up to 64 share a request,
+   * which gets options.timeoutMillis. A payment that fails affects only the later sequence numbers of its payer.
+   */
+  submitBatch(entries: readonly BatchEntry[], options: BatchOptions = {}): Promise<PromiseSettledResult<Result>[]> {
+    return submitBatch(this.#context, entries, options);
   }
 
   /**

@@ -10,6 +10,10 @@ const MAX_TIMER_MILLIS = 2 ** 31 - 1;
 /** Every successful response of a gateway has one of these, and the page of a captive portal has none. */
 const GATEWAY_FIELDS = ["payment_id", "payments", "network_id", "header", "next_sequence", "ranges"];
 
+export const BATCH_PATH = "/v1/payments/batch";
+/** The most payments that this SDK sends in one request. */
+export const MAX_BATCH_LINES = 64;
+
 export class NotAGatewayError extends Error {}
 
 export interface JsonResponse {
@@ -72,6 +76,12 @@ function parseBody(text: string, status: number): JsonResponse["body"] {
   }
 }
 
+/** Returns the fields of the first line of a batch's response, and all lines in the field lines. */
+function parseLines(text: string): JsonResponse["body"] {
+  const lines = text.trimEnd().split("\n", MAX_BATCH_LINES + 1).map((line) => parseBody(line, 200));
+  return { ...lines[0], lines };
+}
+
 /** Sends body with POST, or a GET without it. It follows no redirect and limits the size of the response. */
 export async function fetchJson(url: string, signal: AbortSignal, body?: string, onHeaders?: (status: number) => void, postHeaders = {}): Promise<JsonResponse> {
   const post = body === undefined ? {} : { method: "POST", body, headers: { "content-type": "application/json", ...postHeaders } };
@@ -80,7 +90,7 @@ export async function fetchJson(url: string, signal: AbortSignal, body?: string,
   const text = response.body ? await readText(url, response.body, signal) : "";
   const { status, headers } = response;
   const retryAfterMillis = Number(headers.get("retry-after-ms")) || 1000 * Number(headers.get("retry-after")) || 0;
-  const fields = parseBody(text, status);
+  const fields = status === 200 && url.includes(`${BATCH_PATH}?`) ? parseLines(text) : parseBody(text, status);
   const isSuccess = status === 200 || status === 202;
   const isFromGateway = isSuccess ? GATEWAY_FIELDS.some((name) => fields[name] !== undefined) : sanitizeCode(fields.code) !== "";
   if (isSuccess && !isFromGateway) throw new NotAGatewayError("the response is not that of a gateway; the network can have a captive portal");

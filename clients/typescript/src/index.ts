@@ -1,5 +1,6 @@
 export type { Account } from "./account.js";
 export { decodeAddress, encodeAddress } from "./address.js";
+export type { BatchEntry, BatchOptions } from "./batch.js";
 export { Client, type ClientOptions, type WaitOptions } from "./client.js";
 export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError, RefusedError, RepeatError, SaleMismatchError, TrustExpiredError } from "./errors.js";
 export { type Fare, FareReader, type FareReaderOptions, VoucherRejectedError } from "./fare_reader.js";

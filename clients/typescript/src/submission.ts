@@ -1,4 +1,4 @@
-import { type Answer, Attempt } from "./attempt.js";
+import { type Answer, Attempt, type Verdict } from "./attempt.js";
 import type { Attestors, OutcomeResponse } from "./attestors.js";
 import type { CertifiedRoots } from "./checkpoint.js";
 import type { Claim } from "./configuration.js";
@@ -73,6 +73,15 @@ const LOOKUP_TIMEOUT_MILLIS = 1000;
 /** The Date header has whole seconds, and arrives with a delay. */
 const CLOCK_TOLERANCE_SECONDS = 3;
 
+export function classifyStatus({ status, body, retryAfterMillis }: Pick<JsonResponse, "status" | "body" | "retryAfterMillis">): Answer<never> {
+  const code = sanitizeCode(body.code);
+  return { kind: code && (status === 429 || status === 503) ? "unavailable" : "failed", detail: `HTTP ${status} ${code}`, retryAfterMillis, isOverloaded: Boolean(code) && status === 429 };
+}
+
+export function classifyException(error: unknown): Answer<never> {
+  return { kind: "failed", detail: error instanceof NotAGatewayError || error instanceof TrustExpiredError ? error.message : `the request failed with ${(error as Error).name}` };
+}
+
 /** Drives one payment to a verified outcome. */
 export class Submission {
   readonly #decliners = new Set<string>();
@@ -102,15 +111,21 @@ export class Submission {
   }
 
   /** Throws a RefusedError, a RepeatError or an OutcomeUnknownError unless the sale is paid. */
-  async awaitResult(): Promise<Result> {
-    const { paymentId, context: { ranking, trustGateways }, options: { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, onNotice } } = this;
+  async awaitResult(timeoutMillis = this.options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS): Promise<Result> {
+    const { paymentId, context: { ranking }, options: { signal, onNotice } } = this;
     checkTimeout(timeoutMillis);
     checkStart(this.options.start, this.cancellationBody ? undefined : this.sale);
     const watch = onNotice && !this.cancellationBody ? new AbortController() : undefined;
     if (watch) void this.#pollNotices(watch.signal);
     const verdict = await new Attempt({ ranking, payer: this.signed.payer, paymentId, timeoutMillis, signal, sendRequest: this.#sendRequest.bind(this) }).awaitVerdict();
-    this.#hasEnded = true;
     watch?.abort();
+    return this.buildResult(verdict);
+  }
+
+  /** Ends the submission as awaitResult does. */
+  async buildResult(verdict: Verdict<Outcome | "invalid_signature">): Promise<Result> {
+    const { paymentId, context: { ranking, trustGateways }, options: { signal } } = this;
+    this.#hasEnded = true;
     const code = this.#declineCode;
     if (verdict.kind === "unknown") {
       const remarks = `${code && `; a gateway declined it with ${code}`}${this.#isBehindGap ? GAP_REMARK : ""}${this.#clockRemark}`;
@@ -180,19 +195,17 @@ export class Submission {
     try {
       const response = await this.#postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout, isLowPriority);
       if ("kind" in response) return response;
-      const { status, body, retryAfterMillis } = response;
+      const { status, body } = response;
       const code = sanitizeCode(body.code);
       if (code === "invalid_signature") return await this.#explainInvalidSignature(gateway, signal);
-      if (!code || (status !== 422 && status !== 400)) {
-        return { kind: code && (status === 429 || status === 503) ? "unavailable" : "failed", detail: `HTTP ${status} ${code}`, retryAfterMillis, isOverloaded: Boolean(code) && status === 429 };
-      }
+      if (!code || (status !== 422 && status !== 400)) return classifyStatus(response);
       this.#recordDecline(response, gateway, code);
       if (voidBody || !UNPAYABLE_CODES.includes(code)) return { kind: "failed", detail: `HTTP ${status} ${code}` };
       // If the payment is funded after all, an honest gateway treats this void as its submission.
       this.#voidRecipients.add(gateway);
       return await this.#sendRequest(gateway, maxWaitMillis, signal, restartTimeout);
     } catch (error) {
-      return { kind: "failed", detail: error instanceof NotAGatewayError || error instanceof TrustExpiredError ? error.message : `the request failed with ${(error as Error).name}` };
+      return classifyException(error);
     }
   }
 
@@ -204,7 +217,7 @@ export class Submission {
     const { link, attestors } = this.context;
     const postOnce = (parameters: string, asksForProof: boolean, onSlowStart: () => void) => attestors.requestOutcomes(gateway, asksForProof, signal, (suffix) =>
       link.fetchJson(gateway, `/v1/${voidBody ? "voids" : "payments"}?${parameters}${isLowPriority ? "&priority=low" : ""}${suffix}`, signal, voidBody ?? formatPayment(this.signed), onSlowStart));
-    const classifyResponse = (response: OutcomeResponse) => (response.status === 200 || response.status === 202 ? this.#verifyClaim(response, gateway, signal) : response);
+    const classifyResponse = (response: OutcomeResponse) => (response.status === 200 || response.status === 202 ? this.verifyClaim(response, gateway, signal) : response);
     for (const reportWaitMillis of this.#postCount++ > 0 ? [0, maxWaitMillis] : []) {
       if (link.allowsConcurrentProofs() || this.#hasEnded) break;
       const report = await postOnce(`wait_ms=${reportWaitMillis}`, false, restartTimeout);
@@ -246,7 +259,8 @@ export class Submission {
     return { kind: "verified", value: "invalid_signature" };
   }
 
-  async #verifyClaim(response: OutcomeResponse, gateway: string, signal: AbortSignal): Promise<Answer<Outcome>> {
+  /** Classifies a response with status 200 or 202. */
+  async verifyClaim(response: OutcomeResponse, gateway: string, signal: AbortSignal): Promise<Answer<Outcome>> {
     const { paymentId, context: { attestors } } = this;
     const { body, order } = response;
     const { status, epoch = 0, attestations = "" } = body;

@@ -36,10 +36,19 @@ async function startClient(context, names, options = {}) {
     const url = new URL(request.url, "http://localhost");
     const [[, , name, , route], body] = [url.pathname.split("/"), await text(request)];
     if (route === "status") return void response.end(JSON.stringify({ network_id: name === "otherNetwork" ? "22".repeat(32) : network.id }));
+    const attestors = [...Buffer.from(url.searchParams.get("attestors") ?? "", "base64url")].filter((_, index) => index % 2);
+    if (url.pathname.endsWith("/batch")) {
+      requests.push(`${name} batch`);
+      for (const line of body.trim().split("\n")) {
+        const id = await computePaymentId(network.id, parsePayment(line));
+        const [status, value] = await behaviors[name](id, attestors, { route, method: request.method });
+        response.write(`${JSON.stringify(status < 300 ? value : { payment_id: id, problem: { status, ...value } })}\n`);
+      }
+      return void response.end();
+    }
     if (route === "voids") voids.push(JSON.parse(body));
     const payment = body && parsePayment(route === "voids" ? JSON.stringify(voids.at(-1).payment) : body);
     requests.push(name);
-    const attestors = [...Buffer.from(url.searchParams.get("attestors") ?? "", "base64url")].filter((_, index) => index % 2);
     const [status, value, headers] = await behaviors[name](body && (await computePaymentId(network.id, payment)), attestors, { route, method: request.method });
     response.writeHead(status, headers).end(JSON.stringify(value));
   }).listen(0, "127.0.0.1");
@@ -166,4 +175,27 @@ describe("cancelPayment", { concurrency: true }, () => {
     await assert.rejects(client.cancelPayment(cancellable, { secret }), { name: "RefusedError" });
     assert.equal(voids[0].authority, "reference_key");
   });
+});
+
+describe("submitBatch", { concurrency: true }, () => {
+  const options = { timeoutMillis: 60_000 };
+  const signEntries = (count) => Promise.all(Array.from({ length: count }, async (_, index) =>
+    ({ signed: await payer.signPayment(network.id, { ...sale, sequence: BigInt((index * 37) % count), expiresAt: 4e9 }), sale })));
+
+  for (const [names, count] of [["honest", 70], ["stall forge decline garbage busy honest", 3]]) {
+    test(`verifies each of ${count} shuffled payments through: ${names}`, async (context) => {
+      const [{ client, requests }, entries] = [await startClient(context, names), await signEntries(count)];
+      const results = await client.submitBatch(entries, options);
+      const expected = await Promise.all(entries.map(async ({ signed }) => [await computePaymentId(network.id, signed), "final", true]));
+      assert.deepEqual(results.map(({ value }) => [value?.paymentId, value?.status, value?.isVerified]), expected);
+      if (names === "honest") assert.deepEqual(new Set(requests), new Set(["honest batch"]));
+    });
+  }
+  for (const [names, name, timeoutMillis] of [["unfunded", "DeclinedError", 60_000], ["forge refuse", "RefusedError", 60_000], ["forge", "OutcomeUnknownError", 1000], ["busy", "OutcomeUnknownError", 1000]]) {
+    test(`gives each payment its own error through: ${names}`, async (context) => {
+      const { client } = await startClient(context, names);
+      const results = await client.submitBatch([{ signed, sale: { ...sale, amount: 1n } }, { signed, sale }], { timeoutMillis });
+      assert.deepEqual(results.map(({ reason }) => reason?.name), ["SaleMismatchError", name]);
+    });
+  }
 });

@@ -1,6 +1,7 @@
 import { queryAccount, queryCertifiedAccount, queryUnverifiedAccount } from "./account.js";
 import { decodeAddress, encodeAddress } from "./address.js";
 import { Attestors } from "./attestors.js";
+import { submitBatch } from "./batch.js";
 import { beginSale } from "./begin_sale.js";
 import { decodeHex, encodeHex } from "./bytes.js";
 import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
@@ -39,6 +40,9 @@ export class Client {
         checkSale(signed, sale);
         const paymentId = await computePaymentId(this.#context.network.id, signed);
         return new Submission(this.#context, signed, paymentId, sale, options).awaitResult();
+    }
+    submitBatch(entries, options = {}) {
+        return submitBatch(this.#context, entries, options);
     }
     async cancelPayment(signed, authority, options = {}) {
         if ("sale" in options)

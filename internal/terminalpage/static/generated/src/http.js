@@ -4,6 +4,8 @@ const UNTHROTTLED_BYTES = 128 << 10;
 const THROTTLED_BYTES_PER_MILLISECOND = (8 << 20) / 1000;
 const MAX_TIMER_MILLIS = 2 ** 31 - 1;
 const GATEWAY_FIELDS = ["payment_id", "payments", "network_id", "header", "next_sequence", "ranges"];
+export const BATCH_PATH = "/v1/payments/batch";
+export const MAX_BATCH_LINES = 64;
 export class NotAGatewayError extends Error {
 }
 const throttleEndMillis = new Map();
@@ -48,6 +50,10 @@ function parseBody(text, status) {
         throw error;
     }
 }
+function parseLines(text) {
+    const lines = text.trimEnd().split("\n", MAX_BATCH_LINES + 1).map((line) => parseBody(line, 200));
+    return { ...lines[0], lines };
+}
 export async function fetchJson(url, signal, body, onHeaders, postHeaders = {}) {
     const post = body === undefined ? {} : { method: "POST", body, headers: { "content-type": "application/json", ...postHeaders } };
     const response = await fetch(url, { ...post, signal, redirect: "manual" });
@@ -55,7 +61,7 @@ export async function fetchJson(url, signal, body, onHeaders, postHeaders = {}) 
     const text = response.body ? await readText(url, response.body, signal) : "";
     const { status, headers } = response;
     const retryAfterMillis = Number(headers.get("retry-after-ms")) || 1000 * Number(headers.get("retry-after")) || 0;
-    const fields = parseBody(text, status);
+    const fields = status === 200 && url.includes(`${BATCH_PATH}?`) ? parseLines(text) : parseBody(text, status);
     const isSuccess = status === 200 || status === 202;
     const isFromGateway = isSuccess ? GATEWAY_FIELDS.some((name) => fields[name] !== undefined) : sanitizeCode(fields.code) !== "";
     if (isSuccess && !isFromGateway)

@@ -14,6 +14,13 @@ const MIN_LOOKUP_INTERVAL_MILLIS = 100;
 const MAX_LOOKUP_INTERVAL_MILLIS = 2000;
 const LOOKUP_TIMEOUT_MILLIS = 1000;
 const CLOCK_TOLERANCE_SECONDS = 3;
+export function classifyStatus({ status, body, retryAfterMillis }) {
+    const code = sanitizeCode(body.code);
+    return { kind: code && (status === 429 || status === 503) ? "unavailable" : "failed", detail: `HTTP ${status} ${code}`, retryAfterMillis, isOverloaded: Boolean(code) && status === 429 };
+}
+export function classifyException(error) {
+    return { kind: "failed", detail: error instanceof NotAGatewayError || error instanceof TrustExpiredError ? error.message : `the request failed with ${error.name}` };
+}
 export class Submission {
     context;
     signed;
@@ -43,16 +50,20 @@ export class Submission {
         this.cancellationBody = cancellationBody;
         this.#proofs = new ProofLease(context.link);
     }
-    async awaitResult() {
-        const { paymentId, context: { ranking, trustGateways }, options: { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, onNotice } } = this;
+    async awaitResult(timeoutMillis = this.options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS) {
+        const { paymentId, context: { ranking }, options: { signal, onNotice } } = this;
         checkTimeout(timeoutMillis);
         checkStart(this.options.start, this.cancellationBody ? undefined : this.sale);
         const watch = onNotice && !this.cancellationBody ? new AbortController() : undefined;
         if (watch)
             void this.#pollNotices(watch.signal);
         const verdict = await new Attempt({ ranking, payer: this.signed.payer, paymentId, timeoutMillis, signal, sendRequest: this.#sendRequest.bind(this) }).awaitVerdict();
-        this.#hasEnded = true;
         watch?.abort();
+        return this.buildResult(verdict);
+    }
+    async buildResult(verdict) {
+        const { paymentId, context: { ranking, trustGateways }, options: { signal } } = this;
+        this.#hasEnded = true;
         const code = this.#declineCode;
         if (verdict.kind === "unknown") {
             const remarks = `${code && `; a gateway declined it with ${code}`}${this.#isBehindGap ? GAP_REMARK : ""}${this.#clockRemark}`;
@@ -120,13 +131,12 @@ export class Submission {
             const response = await this.#postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout, isLowPriority);
             if ("kind" in response)
                 return response;
-            const { status, body, retryAfterMillis } = response;
+            const { status, body } = response;
             const code = sanitizeCode(body.code);
             if (code === "invalid_signature")
                 return await this.#explainInvalidSignature(gateway, signal);
-            if (!code || (status !== 422 && status !== 400)) {
-                return { kind: code && (status === 429 || status === 503) ? "unavailable" : "failed", detail: `HTTP ${status} ${code}`, retryAfterMillis, isOverloaded: Boolean(code) && status === 429 };
-            }
+            if (!code || (status !== 422 && status !== 400))
+                return classifyStatus(response);
             this.#recordDecline(response, gateway, code);
             if (voidBody || !UNPAYABLE_CODES.includes(code))
                 return { kind: "failed", detail: `HTTP ${status} ${code}` };
@@ -134,13 +144,13 @@ export class Submission {
             return await this.#sendRequest(gateway, maxWaitMillis, signal, restartTimeout);
         }
         catch (error) {
-            return { kind: "failed", detail: error instanceof NotAGatewayError || error instanceof TrustExpiredError ? error.message : `the request failed with ${error.name}` };
+            return classifyException(error);
         }
     }
     async #postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout, isLowPriority) {
         const { link, attestors } = this.context;
         const postOnce = (parameters, asksForProof, onSlowStart) => attestors.requestOutcomes(gateway, asksForProof, signal, (suffix) => link.fetchJson(gateway, `/v1/${voidBody ? "voids" : "payments"}?${parameters}${isLowPriority ? "&priority=low" : ""}${suffix}`, signal, voidBody ?? formatPayment(this.signed), onSlowStart));
-        const classifyResponse = (response) => (response.status === 200 || response.status === 202 ? this.#verifyClaim(response, gateway, signal) : response);
+        const classifyResponse = (response) => (response.status === 200 || response.status === 202 ? this.verifyClaim(response, gateway, signal) : response);
         for (const reportWaitMillis of this.#postCount++ > 0 ? [0, maxWaitMillis] : []) {
             if (link.allowsConcurrentProofs() || this.#hasEnded)
                 break;
@@ -182,7 +192,7 @@ export class Submission {
             return { kind: "failed", detail: "HTTP 400 invalid_signature" };
         return { kind: "verified", value: "invalid_signature" };
     }
-    async #verifyClaim(response, gateway, signal) {
+    async verifyClaim(response, gateway, signal) {
         const { paymentId, context: { attestors } } = this;
         const { body, order } = response;
         const { status, epoch = 0, attestations = "" } = body;
