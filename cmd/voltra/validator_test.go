@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -9,13 +10,17 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/cli"
+	"voltra.dev/voltra/internal/governance"
+	"voltra.dev/voltra/internal/keyfile"
 	"voltra.dev/voltra/internal/operator"
 )
 
@@ -94,24 +99,47 @@ func (f *membershipFixture) checkInvalidInput(candidate *newcomer) {
 	f.expectFailure(cli.ExitFailure, "lacks the field operation", "submit", statePath)
 }
 
-// checkForgedState reads the state through a proxy that changes an address.
-func (f *membershipFixture) checkForgedState() {
+// newLyingClient returns a client whose only gateway answers path with handle, and passes the other requests to validator 0.
+func (f *membershipFixture) newLyingClient(path string, handle http.HandlerFunc) operator.Client {
 	target, err := url.Parse(f.urls[0])
 	require.NoError(f.t, err)
+	routes := http.NewServeMux()
+	routes.Handle("/", httputil.NewSingleHostReverseProxy(target))
+	routes.Handle(path, handle)
+	proxy := httptest.NewServer(routes)
+	f.t.Cleanup(proxy.Close)
+	return operator.Client{SDK: f.newTerminal(proxy.URL).Client, Genesis: f.Genesis}
+}
+
+// checkLyingGateways reads a state with a changed address, and submits to a gateway that drops operations.
+func (f *membershipFixture) checkLyingGateways() {
 	var state api.EncodedGovernance
 	require.Equal(f.t, http.StatusOK, sendWithRetries(f.retryTimeout, "GET", f.urls[0]+api.GovernanceStatePath, nil, &state))
 	state.State = bytes.ReplaceAll(state.State, []byte("127.0.0.1"), []byte("127.0.0.2"))
-	routes := http.NewServeMux()
-	routes.Handle("/", httputil.NewSingleHostReverseProxy(target))
-	routes.HandleFunc(api.GovernanceStatePath, func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(state) })
-	proxy := httptest.NewServer(routes)
-	defer proxy.Close()
-	sdk := f.newTerminal(proxy.URL)
+	deceived := f.newLyingClient(api.GovernanceStatePath, func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(state) })
 	waitUntil(f.t, "the forged state is rejected", func() bool {
-		_, err := sdk.GetGovernance(f.t.Context(), 0)
+		_, err := deceived.SDK.GetGovernance(f.t.Context(), 0)
 		require.Error(f.t, err)
 		return strings.Contains(err.Error(), "does not match header")
 	})
+
+	ctx, cancel := context.WithCancel(newTestContext(f.t))
+	defer cancel()
+	var postCount atomic.Int64
+	deceived = f.newLyingClient(api.OperationsPath, func(writer http.ResponseWriter, _ *http.Request) {
+		if _ = json.NewEncoder(writer).Encode(api.QueuedOperation{}); postCount.Add(1) == 2 {
+			cancel()
+		}
+	})
+	snapshot, err := deceived.FetchSnapshot(ctx, 0)
+	require.NoError(f.t, err)
+	seed, err := keyfile.Load(f.keyPaths[0])
+	require.NoError(f.t, err)
+	encoded, err := snapshot.SignRequest(seed, operator.Request{Kind: governance.KindLeave, ValidEpochs: governance.EpochsPerDay})
+	require.NoError(f.t, err)
+	_, err = deceived.Submit(ctx, snapshot, encoded)
+	require.ErrorIs(f.t, err, operator.ErrOutcomeUnknown)
+	require.EqualValues(f.t, 2, postCount.Load())
 }
 
 func TestOperatorsMoveASeatAndGovernThroughACouncil(t *testing.T) {
@@ -119,7 +147,7 @@ func TestOperatorsMoveASeatAndGovernThroughACouncil(t *testing.T) {
 	const expelled, joined = 3, 5
 	f := newMembershipFixture(startFastNetwork(t, 5))
 	f.moveValidator()
-	f.checkForgedState()
+	f.checkLyingGateways()
 	firstKey, firstMember := f.createKey("first.key")
 	secondKey, secondMember := f.createKey("second.key")
 	members, quorum := []string{firstKey, secondKey}, f.keyPaths[1:]
@@ -141,7 +169,9 @@ func TestOperatorsMoveASeatAndGovernThroughACouncil(t *testing.T) {
 	f.passMotion(members, "expel", "3")
 	f.waitUntilUnseated(expelled, 2)
 	f.expectFailure(cli.ExitRefused, "is the operator key of no seat", "leave", "--key", f.keyPaths[expelled])
+	f.passMotion(slices.Delete(f.keyPaths, expelled, expelled+1), "council", "--dissolve")
 	listing := f.listValidators()
+	require.Nil(t, listing.Council)
 	require.Len(t, listing.Seats, 5)
 	require.Equal(t, operator.ListedValidator{
 		SeatID: 9, Name: "north", Address: candidate.address, PublicKey: listing.Seats[expelled].PublicKey,

@@ -64,6 +64,9 @@ func (i *Identity) findSelf() error {
 		if index := slices.Index(members.GetPublicKeys(), publicKey); index >= 0 {
 			self := &members.Validators[index]
 			i.Self, i.Address = self.PeerID, cmp.Or(i.Address, self.Address)
+			if i.Address == "" {
+				i.Address = i.Genesis.Validators[i.Self].Address
+			}
 			return nil
 		}
 		if i.Address != "" { // A key that is admitted again has a new peer ID.

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/governance"
 	"voltra.dev/voltra/internal/keyfile"
@@ -45,18 +44,12 @@ func (r *run) listURLs(validators []int) (urls []string) {
 
 // useOperatorClient calls use with a new client of the members, which knows only the genesis.
 func (r *run) useOperatorClient(use func(context.Context, operator.Client) error) {
-	network, err := client.LoadNetwork(r.manifest.GenesisPath)
-	var sdk *client.Client
-	if err == nil {
-		sdk, err = client.New(client.Config{Network: network, Gateways: r.listURLs(r.members)})
-	}
-	if err == nil {
+	if sdk := r.newClient(r.listURLs(r.members)); sdk != nil {
 		defer sdk.Close()
 		ctx, cancel := context.WithTimeout(r.ctx, recoveryTimeout)
 		defer cancel()
-		err = use(ctx, operator.Client{SDK: sdk, Genesis: r.network.Genesis})
+		r.requireSuccess(use(ctx, operator.Client{SDK: sdk, Genesis: r.network.Genesis}))
 	}
-	r.requireSuccess(err)
 }
 
 // refreshSnapshot replaces r.snapshot by a later certified state, unless the run has failed.

@@ -23,11 +23,14 @@ const (
 
 func listMembershipScenarios() []Scenario {
 	return []Scenario{
-		{Name: "membership", inject: injectTurnover, countFaulty: countFifth, countNewcomers: func(validatorCount int) int { return validatorCount }},
+		{
+			Name: "membership", inject: injectTurnover, countFaulty: countFifth, countNewcomers: func(validatorCount int) int { return validatorCount },
+			reservedWalletCount: followingWalletCount,
+		},
 		{Name: "rolling-upgrade", inject: injectRollingUpgrades, countFaulty: countFifth, countNewcomers: func(int) int { return 1 }},
 		{
 			Name: "membership-large", inject: injectGrowth, countFaulty: countFifth, countNewcomers: func(int) int { return largeJoinCount + 2 },
-			validatorCount: maxCompleteCount - largeJoinCount, rate: largeRate,
+			validatorCount: maxCompleteCount - largeJoinCount, rate: largeRate, reservedWalletCount: followingWalletCount,
 		},
 	}
 }
@@ -63,6 +66,7 @@ func (r *run) drawLyingMode() {
 
 // injectTurnover replaces every validator, a fifth at a time. Each step has the next fault at its boundaries.
 func injectTurnover(r *run) {
+	defer r.startFollowingTerminal()()
 	faults := []boundaryFault{nil, killAllAtBoundary, splitAtBoundary, cutChangingAtBoundary, killBlockingSetAtBoundary, killAllAtBoundary, nil}
 	stepCount := 0
 	runStep := func(requestChange func()) {
@@ -93,6 +97,7 @@ func injectTurnover(r *run) {
 
 // injectGrowth crosses the size at which samples become partial, in both directions.
 func injectGrowth(r *run) {
+	defer r.startFollowingTerminal()()
 	r.setFaultyMode(scenario.FaultyMixedBasic)
 	r.admitValidators(largeJoinCount)
 	r.completeChanges(nil)
