@@ -22,11 +22,12 @@ The rejected options were compared by argument, and not built.
 | An external key | The state machine calls the signer, and a failure signs nothing | Signing later, outside the mutex, would be concurrent. But a failure would leave a pending payment that the next purchase submits |
 | A row's reference | A required column, normalized as spreadsheets would change it | The line number or a hash of the file changes with each edit, which would pay rows again |
 
-## Pitfalls, and one wrong guess
+## Pitfalls, and two wrong guesses
 
 - The wallet identified a request by its amount too. A customer who repeated 4.00 as 3.50 after an unknown outcome would have paid both, so a record now notes that its amount was chosen.
 - The index of sales found only the first 16 payments of a reference for a query of all amounts, so a busy printed code with an open amount would have lost later ones. Each further record has a copy for that query.
 - My first version created a missing file of refunds anew, which reset every cap. The wallet's header now counts the reservations.
+- I took any 32 digits for a reference in hex. A model's review showed that a spreadsheet saves a zero-padded one as 42, whose row was then paid again. A number now has one value in every form.
 - The page's balance check took a refund for unmatched money until its checkpoint. It now pauses for that time.
 
 ## Results

@@ -27,6 +27,7 @@ const (
 var (
 	// numberPattern matches what a spreadsheet can make of a number or a date.
 	numberPattern = regexp.MustCompile(`^\+?\d[\d.,/:'\x{a0}\x{202f}\x{2019} -]*([eE][+-]?\d{1,3})?$`)
+	uuidPattern   = regexp.MustCompile(`^\w{8}(-\w{4}){3}-\w{12}$`)
 	// textPattern admits only text that every encoding keeps.
 	textPattern = regexp.MustCompile(`^[ -~]{1,200}$`)
 )
@@ -82,16 +83,16 @@ func ReadPayments(input io.Reader) (*PaymentList, error) {
 // parseReference returns the same value after a spreadsheet has saved the file, or an error. Another value would pay the row again.
 func parseReference(reader *csvfile.Reader) (reference payment.Reference, err error) {
 	text := reader.GetText(referenceColumn)
-	switch {
-	case reference.UnmarshalText([]byte(strings.ReplaceAll(text, "-", ""))) == nil:
+	switch isNumber := numberPattern.MatchString(text) && !uuidPattern.MatchString(text); {
+	case !isNumber && reference.UnmarshalText([]byte(strings.ReplaceAll(text, "-", ""))) == nil:
 		if reference == (payment.Reference{}) {
 			return reference, reader.WrapError(referenceColumn, errors.New("is all zeros, which identifies no payment"))
 		}
 		return reference, nil
-	case numberPattern.MatchString(text):
+	case isNumber:
 		number, err := reader.ParseInteger(referenceColumn)
 		if err != nil || number > maxExactInteger {
-			return reference, reader.WrapError(referenceColumn, errors.New("a spreadsheet can change this value; use an integer of up to 15 digits, or start it with a letter"))
+			return reference, reader.WrapError(referenceColumn, errors.New("a spreadsheet can change this value; use an integer of up to 15 digits or a UUID with hyphens, or start it with a letter"))
 		}
 		text = strconv.FormatUint(number, 10)
 	case !textPattern.MatchString(text):

@@ -18,7 +18,7 @@ func TestSavedFormsOfAListGiveTheSameRequests(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []any{uint64(125650), "", "0123456789abcdef0123456789abcdef"}, []any{expected.Total, expected.Ambiguity, expected.Payments[2].Request.Reference.String()})
 	for _, content := range []string{
-		"\ufeffReference;Payee;Amount\r\n001234;@;1.250,50\r\n TOP-UP  7 ;@;3,00\r\n01234567-89AB-CDEF-0123-456789ABCDEF;@;3\r\n;;\r\n",
+		"\ufeffReference;Payee;Amount\r\n00000000000000000000000000001234;@;1.250,50\r\n TOP-UP  7 ;@;3,00\r\n01234567-89AB-CDEF-0123-456789ABCDEF;@;3\r\n;;\r\n",
 		"payee\tamount\treference\n@\t1,250.5\t1234.0\n@\t3.0\t\"top-up 7\"\n@\t3\t0123456789abcdef0123456789abcdef",
 	} {
 		list, err := readPayments(content)
@@ -40,7 +40,9 @@ func TestListThatCouldBeMisreadIsRejectedOrMarked(t *testing.T) {
 		"@,-1,a":                         "non-negative",
 		"@,\"1,250\",a":                  "decimal mark",
 		"@,1,a\nTotal,1,":                "line 3: payee",
-		"@,1," + strings.Repeat("0", 32): "all zeros",
+		"@,1," + strings.Repeat("1", 32): "can change this value",
+		"@,1," + strings.Repeat("0", 28) + "1e15":  "can change this value",
+		"@,1,00000000-0000-0000-0000-000000000000": "all zeros",
 	} {
 		_, err := readPayments("payee,amount,reference\n" + rows)
 		require.ErrorContains(t, err, expectedText, rows)
