@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -187,7 +188,7 @@ func TestDepotCapturesOneFareOfAVoucherAndReportsFurtherExits(t *testing.T) {
 func BenchmarkTap(b *testing.B) {
 	var file ReserveFile
 	var reader *FareReader
-	var slowest time.Duration
+	var durations []time.Duration
 	for count := 0; b.Loop(); count++ {
 		if count%100 == 0 {
 			b.StopTimer()
@@ -200,7 +201,10 @@ func BenchmarkTap(b *testing.B) {
 		text, _ := voucher.MarshalText()
 		require.NoError(b, fare.Voucher.UnmarshalText(text))
 		require.NoError(b, reader.AcceptVoucher(fare, request.Reference))
-		slowest = max(slowest, time.Since(startTime))
+		durations = append(durations, time.Since(startTime))
 	}
-	b.ReportMetric(slowest.Seconds()*1000, "max-ms")
+	slices.Sort(durations)
+	for name, percent := range map[string]int{"p50-ms": 50, "p99-ms": 99, "max-ms": 100} {
+		b.ReportMetric(durations[(len(durations)-1)*percent/100].Seconds()*1000, name)
+	}
 }

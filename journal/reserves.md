@@ -48,4 +48,9 @@ So the operator checks the reserve once, online, and signs 112 B. That is one mo
 - A register is created without the check of R26. With 2^69 hashes, one could have been ground into a key record that locks some account out. Its first byte is now 0.
 - A rider could tap out at the station of entry, and leave at a far gate with a captured voucher. The depot saw only a repeated upload. Completions now have a random ID, and each further one is a reported loss.
 - The first run of the scenario `retail` reported 510 numbers as captured twice. The check was wrong: both depots had signed the same payment, and the journals had 600 distinct ones for 600 numbers. The depots now capture different amounts, so every pair races.
+- A batcher's prediction took a lock's amount from the balance, although a lock pays the reserve itself. An owner's stream of locks for the whole balance then delayed a capture from 0.3 to 0.9 s in a test of 100 locks a second, with one payment per decision. The prediction now keeps the amount.
 - The request ID omits the nonce, so two vouchers with one reference and amount give `duplicate` for the second. The depot treats that as not captured, and signs again with a later last epoch.
+
+## Open
+
+- KB1040: owner and operator share the reserve's admission priority, which falls with its recent payments. Under overload, an owner's locks can thus put its captures last. That lasts only as long as the overload, and the depot retries.

@@ -9,6 +9,7 @@ import (
 	"voltra.dev/voltra/internal/accounting"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/payment"
 )
 
 const (
@@ -95,7 +96,10 @@ func (c *Chain) extendRun(candidate *lane.Payment, laneIndex int, epoch uint64) 
 	if epoch > c.Epoch {
 		c.Epoch, c.epochSequence = epoch, candidate.Sequence
 	}
-	c.ApplyDebit(candidate.Amount)
+	// A lock returns its amount to the reserve. Otherwise the owner's locks would keep the operator's captures out.
+	if c.ApplyDebit(candidate.Amount); candidate.Kind == payment.KindLock {
+		c.Balance += candidate.Amount
+	}
 	c.LastLane = laneIndex
 	return true
 }

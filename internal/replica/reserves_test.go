@@ -85,6 +85,26 @@ func TestReserveTakesCapturesInAnyOrderUntilItsRelease(t *testing.T) {
 	require.EqualValues(t, testBalance+410, n.getBalance(operator.GetAddress()))
 }
 
+func TestLocksOfTheWholeBalanceDoNotDelayACapture(t *testing.T) {
+	n := startTestNetwork(t, 5, 3)
+	network, owner, operator := n.genesis.NetworkID, getWalletKey(1), getWalletKey(0)
+	reserve := payment.Reserve{Owner: owner.GetAddress(), Operator: operator.GetAddress(), VoucherKey: owner.GetAddress()}
+	deadline := uint64(n.now.Add(time.Hour).Unix())
+	n.expectFinal(n.signPayment(owner, reserve.ComputeAddress(), 1000))
+	voucher := &payment.Voucher{Reserve: reserve, Amount: 20, ExpiresAt: deadline}
+	owner.SignVoucher(network, voucher)
+	var capture *lane.Payment
+	for tick := range uint64(25) {
+		for flood := range uint64(5) {
+			n.submitSigned(int(flood), owner.SignLock(network, reserve, 1000, deadline+5*tick+flood, 200))
+		}
+		if n.runTick(); tick == 15 {
+			capture = n.submitSigned(0, operator.SignCapture(network, voucher, 20, 200))
+		}
+	}
+	n.expectOutcome(capture, payment.StatusFinal, 0)
+}
+
 func TestOldKeyNeitherBlocksItsReplacementNorGetsABatcherBanned(t *testing.T) {
 	n := startTestNetwork(t, 5, 3)
 	oldKey, recovery, shop := getWalletKey(1), getWalletKey(2), getWalletKey(0).GetAddress()
