@@ -77,6 +77,9 @@ func NewCollector(config CollectorConfig) *Collector {
 	}
 }
 
+// ReplaceAttestor clears the forgery of the old key of a seat (R20).
+func (c *Collector) ReplaceAttestor(attestor protocol.ValidatorIndex) { c.hasForged[attestor] = false }
+
 // ReceiveMessage returns nil for a malformed message, and for one of an attestor that has forged a signature.
 // The next call overwrites the result.
 func (c *Collector) ReceiveMessage(now time.Time, from protocol.ValidatorIndex, message []byte) *Answers {

@@ -230,16 +230,19 @@ func (d *Downloader) handlePulledBundle(from protocol.ValidatorIndex, message []
 	config, members := &d.config, d.config.Membership.GetConfiguration(number)
 	d.config.Actions.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
 		bundle, err := checkpoint.DecodeBundle(members, config.Cache, encoded)
-		isValid := err == nil && bundle.Certificate.Epoch == number && d.verifyCertificate(bundle.Certificate)
+		isValid := err == nil && bundle.Certificate.Epoch == number && d.verifyCertificate(members, bundle.Certificate)
 		return func(now time.Time) {
 			pull.verifyingCount--
-			if isValid {
+			switch {
+			case d.hasOtherSigners(members, number):
+				pull.isWaiting = false
+			case isValid:
 				duration := max(now.Sub(pull.askedAt[from]), time.Millisecond)
 				d.downloadedAt, d.downloadBytesPerSecond = now, int(float64(len(encoded))/duration.Seconds())
 				d.replayRate.bundleCount++
 				d.replayRate.bundleBytes += uint64(len(encoded))
 				d.AddBundle(now, bundle)
-			} else {
+			default:
 				d.env.MarkFaulty(from)
 				pull.isWaiting = false
 			}

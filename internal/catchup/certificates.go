@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/agreement"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
@@ -22,7 +23,7 @@ const (
 
 // RecordCertificate acts on a verified certificate.
 func (d *Downloader) RecordCertificate(now time.Time, certificate *agreement.Certificate) {
-	if certificate.Epoch <= d.highest.Number {
+	if d.followChanges(); certificate.Epoch <= d.highest.Number {
 		return
 	}
 	d.highest, d.highestMessage = recovery.HighestCertificate{Number: certificate.Epoch, Certificate: certificate, ReceivedAt: now}, nil
@@ -69,9 +70,9 @@ func (d *Downloader) pullCertificate(now time.Time) {
 	}
 }
 
-func (d *Downloader) verifyCertificate(certificate *agreement.Certificate) bool {
-	members := d.config.Membership.GetConfiguration(certificate.Epoch)
-	return protocol.Memoize(d.config.Cache, "pulled certificate", func() protocol.Hash { return sha256.Sum256(certificate.Encode()) }, func() bool {
+func (d *Downloader) verifyCertificate(members *membership.Configuration, certificate *agreement.Certificate) bool {
+	getKey := func() protocol.Hash { return sha256.Sum256(append(certificate.Encode(), members.Hash[:]...)) }
+	return protocol.Memoize(d.config.Cache, "pulled certificate", getKey, func() bool {
 		return certificate.Verify(members.NetworkID, members.Parameters.Quorum, d.config.GetKeyring(members)) == nil
 	})
 }
@@ -85,9 +86,13 @@ func (d *Downloader) handlePulledCertificate(from protocol.ValidatorIndex, messa
 	if err != nil || certificate.Epoch <= d.highest.Number {
 		return
 	}
+	members := d.config.Membership.GetConfiguration(certificate.Epoch)
 	d.config.Actions.StartJob(protocol.JobAgreement, func() protocol.Completion {
-		isValid := d.verifyCertificate(certificate)
+		isValid := d.verifyCertificate(members, certificate)
 		return func(now time.Time) {
+			if d.hasOtherSigners(members, certificate.Epoch) {
+				return
+			}
 			if !isValid {
 				d.env.MarkFaulty(from)
 				return
@@ -101,7 +106,7 @@ func (d *Downloader) handlePulledCertificate(from protocol.ValidatorIndex, messa
 
 // GetCertificateMessage returns the highest certificate as a wire.KindCertificate message, or nil at the genesis.
 func (d *Downloader) GetCertificateMessage() []byte {
-	if d.highestMessage == nil && d.highest.Certificate != nil {
+	if d.followChanges(); d.highestMessage == nil && d.highest.Certificate != nil {
 		d.highestMessage = append([]byte{byte(wire.KindCertificate)}, d.highest.Certificate.Encode()...)
 	}
 	return d.highestMessage

@@ -74,6 +74,8 @@ type Downloader struct {
 	assignment assignment
 	// startNumber is the applied checkpoint at the start.
 	startNumber uint64
+	// configurationNumber is the latest one at the last followChanges.
+	configurationNumber uint64
 	// appliedNumbers holds the checkpoint that each validator has last named as applied. It is not verified.
 	appliedNumbers []uint64
 	providers      []provider
@@ -103,7 +105,7 @@ type Downloader struct {
 func NewDownloader(now time.Time, config Config, env Env) *Downloader {
 	number := env.GetHeader().Number
 	d := &Downloader{
-		config: config, env: env, assignment: newAssignment(config.Members), startNumber: number,
+		config: config, env: env, assignment: newAssignment(config.Members), startNumber: number, configurationNumber: config.Membership.GetLatest().Number,
 		appliedNumbers: make([]uint64, len(config.Members.Validators)), highest: recovery.HighestCertificate{Number: number, ReceivedAt: now},
 		certificateAskedAt: map[protocol.ValidatorIndex]time.Time{}, isAwaited: map[protocol.ValidatorIndex]bool{},
 		bundles: map[uint64]*checkpoint.Bundle{}, pulls: map[uint64]*bundlePull{},
@@ -160,7 +162,10 @@ func (d *Downloader) AddBundle(now time.Time, bundle *checkpoint.Bundle) {
 }
 
 // GetNextBundle returns the checkpoint after the applied one, or nil if it has not arrived.
-func (d *Downloader) GetNextBundle() *checkpoint.Bundle { return d.bundles[d.env.GetHeader().Number+1] }
+func (d *Downloader) GetNextBundle() *checkpoint.Bundle {
+	d.followChanges()
+	return d.bundles[d.env.GetHeader().Number+1]
+}
 
 // DropAppliedBundle must be called for each applied checkpoint.
 func (d *Downloader) DropAppliedBundle() {

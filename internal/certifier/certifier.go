@@ -118,6 +118,9 @@ func (c *Certifier) RecordCheckpoint(previous *ledger.Header, certificate *agree
 	})
 }
 
+// ReplaceSigner clears the forgery of the old key of a seat (R20).
+func (c *Certifier) ReplaceSigner(signer protocol.ValidatorIndex) { c.hasForged[signer] = false }
+
 func (c *Certifier) isLive(epoch uint64) bool { return epoch > c.applied }
 
 func (c *Certifier) isServed(epoch uint64) bool {

@@ -97,8 +97,9 @@ func Execute(members *membership.Configuration, state ledger.Ledger, bundle *Bun
 		batches, err := DecodeBatches(members, state, bundle.Batches, decoded)
 		timeMillis, floorMillis := computeTimes(previous, proposal)
 		governed := ApplyOperations(state, proposal.Operations)
-		schedule := computeSchedule(members, previous, proposal)
-		if proposal.Epoch == previous.BoundaryNumber {
+		handedOver := members.ListHandedOver(state.GetGovernance().Pending)
+		schedule := computeSchedule(members, previous, proposal, handedOver...)
+		if proposal.Epoch == previous.BoundaryNumber && len(handedOver) == 0 {
 			schedule = translateSchedule(schedule, members, governed.Current, proposal.Reporters)
 		}
 		return result{ledger.Input{

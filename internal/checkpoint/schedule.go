@@ -67,7 +67,8 @@ func chooseCandidate(candidates, reporters []protocol.ValidatorIndex) (chosen pr
 }
 
 // computeSchedule returns the schedule of the snapshot that proposal produces from previous (R12).
-func computeSchedule(members *membership.Configuration, previous *ledger.Header, proposal *Proposal) ledger.Schedule {
+// The validators in handedOver are about to be silent, so they get no role (R20).
+func computeSchedule(members *membership.Configuration, previous *ledger.Header, proposal *Proposal, handedOver ...protocol.ValidatorIndex) ledger.Schedule {
 	schedule := ledger.Schedule{Banned: slices.Clone(previous.Schedule.Banned)}
 	maxBanCount := len(members.Validators) - members.LaneCount // which leaves each lane its own unbanned batcher
 	if proposal.ClosesLanes {
@@ -80,37 +81,37 @@ func computeSchedule(members *membership.Configuration, previous *ledger.Header,
 		}
 	}
 	slices.Sort(schedule.Banned)
-	isBanned := func(validator protocol.ValidatorIndex) bool {
+	isExcluded := func(validator protocol.ValidatorIndex) bool {
 		_, isFound := slices.BinarySearch(schedule.Banned, validator)
-		return isFound
+		return isFound || slices.Contains(handedOver, validator)
 	}
 
 	current := previous.Schedule.Batchers[1]
 	next := slices.Clone(current)
 	candidates := slices.DeleteFunc(shuffleValidators(members, batcherOrderDomain, proposal.Epoch+2), func(validator protocol.ValidatorIndex) bool {
-		return isBanned(validator) || slices.Contains(current, validator)
+		return isExcluded(validator) || slices.Contains(current, validator)
 	})
-	// Banned batchers are replaced first, because they cannot keep their lanes if candidates run out.
+	// Excluded batchers are replaced first, because they cannot keep their lanes if candidates run out.
 	for laneIndex, batcher := range current {
-		if isBanned(batcher) && len(candidates) > 0 {
+		if isExcluded(batcher) && len(candidates) > 0 {
 			next[laneIndex], candidates = chooseCandidate(candidates, proposal.Reporters)
 		}
 	}
 	for laneIndex, batcher := range current {
 		isInactive := proposal.Epoch > max(1, members.FirstEpoch) && previous.Schedule.Batchers[0][laneIndex] == batcher && !proposal.IsLaneActive[laneIndex]
-		if !isBanned(batcher) && (isInactive || isTermStart(members, laneIndex, proposal.Epoch+2)) {
+		if !isExcluded(batcher) && (isInactive || isTermStart(members, laneIndex, proposal.Epoch+2)) {
 			// The outgoing batcher is the last candidate, which matters in a small network.
 			next[laneIndex], candidates = chooseCandidate(append(candidates, batcher), proposal.Reporters)
 		}
 	}
 	for _, laneIndex := range listUnbalancedLanes(members, proposal) {
 		if batcher := current[laneIndex]; next[laneIndex] == batcher && previous.Schedule.Batchers[0][laneIndex] == batcher {
-			next[laneIndex] = chooseSubstitute(members, proposal, laneIndex, batcher, slices.Concat(current, next, schedule.Banned))
+			next[laneIndex] = chooseSubstitute(members, proposal, laneIndex, batcher, slices.Concat(current, next, schedule.Banned, handedOver))
 		}
 	}
 	schedule.Batchers = [2][]protocol.ValidatorIndex{current, next}
 
-	candidates = slices.DeleteFunc(shuffleValidators(members, leaderOrderDomain, proposal.Epoch+1), isBanned)
+	candidates = slices.DeleteFunc(shuffleValidators(members, leaderOrderDomain, proposal.Epoch+1), isExcluded)
 	for len(schedule.Leaders) < scheduledLeaderCount && len(candidates) > 0 {
 		var leader protocol.ValidatorIndex
 		leader, candidates = chooseCandidate(candidates, proposal.Reporters)

@@ -4,12 +4,12 @@ import (
 	"time"
 )
 
-// R20. If the closing epoch is a boundary, the open one belongs to the next configuration, and this Engine takes no batch of it.
+// R20. If the closing epoch is the boundary of a drain, the open one belongs to the next configuration, and this Engine takes no batch of it.
 // The batchers then stay in the closing epoch, and stop drainLeadTicks before the end of its grace period.
 const drainLeadTicks = 3
 
 func (e *Engine) isBeyondBoundary(epoch uint64) bool {
-	boundary := e.env.GetHeader().BoundaryNumber
+	boundary := e.env.GetDrainNumber()
 	return boundary != 0 && epoch > boundary
 }
 

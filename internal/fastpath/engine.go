@@ -89,7 +89,9 @@ type Env struct {
 	GetVotingStartTime func() time.Time
 	GetTiming          func() Timing
 	// GetHeader returns the header of the applied checkpoint.
-	GetHeader      func() *ledger.Header
+	GetHeader func() *ledger.Header
+	// GetDrainNumber returns the boundary of the pending configuration, or 0 if there is none or it is a handover (R20).
+	GetDrainNumber func() uint64
 	GetPermissions func() recovery.Permissions
 
 	IsFaulty   func(protocol.ValidatorIndex) bool

@@ -53,6 +53,7 @@ func newFixture(t *testing.T) *fixture {
 		GetVotingStartTime: func() time.Time { return startTime },
 		GetTiming:          func() Timing { return testTiming },
 		GetHeader:          func() *ledger.Header { return &header },
+		GetDrainNumber:     func() uint64 { return header.BoundaryNumber },
 		GetPermissions:     func() recovery.Permissions { return recovery.Permissions{CanVote: true} },
 		IsFaulty:           func(peer protocol.ValidatorIndex) bool { return f.isFaulty[peer] },
 		MarkFaulty:         func(peer protocol.ValidatorIndex) { f.isFaulty[peer] = true },

@@ -132,7 +132,7 @@ func computeVerdicts(config *Config, group []*batchCheck) []batchVerdict {
 	signatures := signatureGroupPool.Get().(*edverify.Group)
 	defer signatureGroupPool.Put(signatures)
 	signatures.Reset()
-	keyring, hasItems := config.Keyring.(itemKeyring)
+	keyring, hasItems := protocol.GetCurrentKeyring(config.Keyring).(itemKeyring)
 	verdicts, decodedCount := make([]batchVerdict, len(group)), 0
 	for index, check := range group {
 		if isForged := !hasItems && !config.Keyring.Verify(check.signed); isForged {

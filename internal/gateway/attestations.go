@@ -140,3 +140,8 @@ func prefetchCollections(payments []*trackedPayment) {
 	}
 	runtime.KeepAlive(loaded)
 }
+
+// ReplaceAttestor tells that a seat has got new keys (R20).
+func (g *Gateway) ReplaceAttestor(attestor protocol.ValidatorIndex) {
+	g.collector.ReplaceAttestor(attestor)
+}

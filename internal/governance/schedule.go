@@ -15,10 +15,12 @@ const (
 	MinNoticeEpochs = 8
 	// sampledNoticeEpochs replaces it for a configuration with partial samples. It exceeds the time for which a sample is known before its last use.
 	sampledNoticeEpochs = 24
+	// handoverNoticeEpochs is shorter, because no validator changes its index, and so the period of its sample.
+	handoverNoticeEpochs = 16
 	// MinValidatorCount is the least size that tolerates a faulty validator. A removal that would go below it waits for a newcomer.
 	MinValidatorCount = 5
 
-	// With partial samples, a change waits for a checkpoint with fewer than lowLoadPaymentCount payments, but for at most maxLowLoadWaitEpochs.
+	// With partial samples, a drain waits for a checkpoint with fewer than lowLoadPaymentCount payments, but for at most maxLowLoadWaitEpochs.
 	lowLoadPaymentCount, maxLowLoadWaitEpochs = 6000, 43_200
 )
 
@@ -31,7 +33,7 @@ func (s *State) scheduleChange(checkpoint Checkpoint) *State {
 	if s.Pending != nil {
 		return s
 	}
-	next, validators := *s.Current, s.selectValidators(checkpoint)
+	next, validators := *s.Current, s.selectChange(checkpoint)
 	if s.isUpgradeDue(checkpoint) { // The validators stay, because the declarations are theirs.
 		next.ProtocolVersion, validators = next.ProtocolVersion+1, s.ListPeers()[:len(s.Seats)]
 	} else if validators == nil {
@@ -44,13 +46,22 @@ func (s *State) scheduleChange(checkpoint Checkpoint) *State {
 			next.LaneCount = min(next.LaneCount, s.Current.LaneCount) // The genesis has chosen fewer lanes.
 		}
 	}
-	if next.FirstEpoch = checkpoint.Number + MinNoticeEpochs + 1; !next.Parameters.IsSampleComplete() {
-		next.FirstEpoch = checkpoint.Number + sampledNoticeEpochs + 1
-	}
+	next.FirstEpoch = checkpoint.Number + getNoticeEpochs(s.Current, &next) + 1
 	next.UpdateDerivedFields()
 	s = s.cloneState()
 	s.Pending = &next
 	return s
+}
+
+func getNoticeEpochs(current, next *membership.Configuration) uint64 {
+	switch {
+	case next.Parameters.IsSampleComplete():
+		return MinNoticeEpochs
+	case len(current.ListHandedOver(next)) > 0:
+		return handoverNoticeEpochs
+	default:
+		return sampledNoticeEpochs
+	}
 }
 
 // canDrain reports whether a change that was requested at checkpoint requestedAt may pause the payments now.
@@ -62,17 +73,32 @@ func getMaxLaneCount(validatorCount int) int {
 	return min(genesis.GetDefaultLaneCount(validatorCount), validatorCount)
 }
 
-// selectValidators returns the validators of the next configuration, or nil if no change is due. Few validators change their index:
-// a newcomer takes that of a seat that leaves, or else the next one, and the last validator fills any other gap.
-func (s *State) selectValidators(checkpoint Checkpoint) []membership.Validator {
+// selectChange returns the validators of the next configuration, or nil if no change is due.
+// Where handovers are possible, new keys cause no drain and wait for no low load. They only join a drain that is due anyway.
+func (s *State) selectChange(checkpoint Checkpoint) []membership.Validator {
 	ready, leavingIndexes := s.listRequests()
 	if len(ready)+len(leavingIndexes) == 0 {
 		return nil
 	}
+	maxHandoverCount := s.Current.GetMaxHandoverCount()
+	canHandOver := func(candidate Candidate) bool { return maxHandoverCount > 0 && s.FindSeat(candidate.SeatID) != nil }
+	ready = slices.DeleteFunc(ready, func(candidate Candidate) bool {
+		return !canHandOver(candidate) && !s.canDrain(checkpoint, candidate.ReadySince)
+	})
+	if s.selectValidators(checkpoint, slices.DeleteFunc(slices.Clone(ready), canHandOver), slices.Clone(leavingIndexes)) == nil {
+		ready = slices.DeleteFunc(ready, func(candidate Candidate) bool { return !canHandOver(candidate) })
+		ready, leavingIndexes = ready[:min(len(ready), maxHandoverCount)], nil
+	}
+	return s.selectValidators(checkpoint, ready, leavingIndexes)
+}
+
+// selectValidators returns nil if it can apply no request. Few validators change their index:
+// a newcomer takes that of a seat that leaves, or else the next one, and the last validator fills any other gap.
+func (s *State) selectValidators(checkpoint Checkpoint, ready []Candidate, leavingIndexes []int) []membership.Validator {
 	validators := s.ListPeers()[:len(s.Seats)]
 	maxAddedCount, maxRemovedCount := GetChurnLimits(len(s.Seats))
 	addedCount, removedCount := 0, 0
-	for _, candidate := range slices.DeleteFunc(ready, func(candidate Candidate) bool { return !s.canDrain(checkpoint, candidate.ReadySince) }) {
+	for _, candidate := range ready {
 		index := slices.IndexFunc(s.Seats, func(seat Seat) bool { return seat.SeatID == candidate.SeatID })
 		canRemove := removedCount < maxRemovedCount
 		if index < 0 && canRemove && len(leavingIndexes) > 0 {

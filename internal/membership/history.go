@@ -3,7 +3,6 @@ package membership
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -45,6 +44,8 @@ type storedChange struct {
 	*Change
 	// differences holds the validators that the previous configuration does not have at the same index.
 	differences []indexedValidator
+	// seriesStart is the number of the last configuration up to this one that is no handover.
+	seriesStart uint64
 }
 
 type indexedValidator struct {
@@ -99,7 +100,10 @@ func (h *History) GetChange(number uint64) *Change {
 }
 
 // GetLatest returns the configuration with the highest number.
-func (h *History) GetLatest() *Configuration { return h.GetConfiguration(math.MaxUint64) }
+func (h *History) GetLatest() *Configuration {
+	changes := *h.changes.Load()
+	return changes[len(changes)-1].Configuration
+}
 
 // GetConfiguration returns the configuration of the validators that vote in epoch and certify its checkpoint, unless h lacks a change before epoch.
 func (h *History) GetConfiguration(epoch uint64) *Configuration {
@@ -129,7 +133,10 @@ func (h *History) AppendChange(change *Change, saveChange func(*Change) error) e
 	if err := saveChange(change); err != nil {
 		return fmt.Errorf("save configuration %d: %w", next.Number, err)
 	}
-	stored := storedChange{Change: change}
+	stored := storedChange{Change: change, seriesStart: next.Number}
+	if len(previous.ListHandedOver(next)) > 0 {
+		stored.seriesStart = changes[previous.Number].seriesStart
+	}
 	for index, validator := range next.Validators {
 		if index >= len(previous.Validators) || validator != previous.Validators[index] {
 			stored.differences = append(stored.differences, indexedValidator{validator, index})

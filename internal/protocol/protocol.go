@@ -59,6 +59,14 @@ type Keyring interface {
 	VerifyVRF(signer ValidatorIndex, input Hash, proof VRFProof) (output Hash, isValid bool)
 }
 
+// GetCurrentKeyring returns the Keyring to which keyring forwards at present, or else keyring itself.
+func GetCurrentKeyring(keyring Keyring) Keyring {
+	if forwarder, isForwarder := keyring.(interface{ GetCurrent() Keyring }); isForwarder {
+		return forwarder.GetCurrent()
+	}
+	return keyring
+}
+
 // strictKeyring is a Keyring with Ed25519 signatures, on some of which verifiers disagree.
 type strictKeyring interface {
 	VerifyStrictly(signatures ...SignedDigest) bool
@@ -66,7 +74,7 @@ type strictKeyring interface {
 
 // VerifyStrictly is Keyring.Verify for signatures that go to terminals. It accepts only what WebCrypto accepts too.
 func VerifyStrictly(keyring Keyring, signatures ...SignedDigest) bool {
-	if strict, isStrict := keyring.(strictKeyring); isStrict {
+	if strict, isStrict := GetCurrentKeyring(keyring).(strictKeyring); isStrict {
 		return strict.VerifyStrictly(signatures...)
 	}
 	return keyring.Verify(signatures...)

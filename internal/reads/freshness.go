@@ -86,7 +86,7 @@ func (m *Monitor) holdsCheckpointsOf(header *snow.StatusHeader) bool {
 	if header.HighestCertificate != m.env.GetHeader().Number {
 		return header.HighestCertificate < m.env.GetHeader().Number
 	}
-	if applied := m.env.GetHeader(); applied.BoundaryNumber == applied.Number+1 {
+	if m.env.GetDrainNumber() == m.env.GetHeader().Number+1 {
 		return header.LockRank == 0 // R20: after the boundary's certificate, other validators than the sample decide payments.
 	}
 	closing := &m.closing

@@ -49,6 +49,8 @@ type Env struct {
 	GetTickInterval func() time.Duration
 	// GetHeader returns the header of the applied checkpoint.
 	GetHeader func() *ledger.Header
+	// GetDrainNumber returns the boundary of the pending configuration, or 0 if there is none or it is a handover (R20).
+	GetDrainNumber func() uint64
 	// GetHighestNumber returns the number of the highest verified certificate.
 	GetHighestNumber  func() uint64
 	GetPermissions    func() recovery.Permissions
@@ -121,6 +123,6 @@ func (m *Monitor) listLiveEpochs() [protocol.LiveEpochCount]uint64 {
 
 // canHaveSignedBoundary reports whether a validator with checkpoint applied confirms nothing, because the next configuration can run without it (R20).
 func (m *Monitor) canHaveSignedBoundary(applied uint64) bool {
-	boundary := m.env.GetHeader().BoundaryNumber
+	boundary := m.env.GetDrainNumber()
 	return boundary != 0 && applied+1 >= boundary
 }

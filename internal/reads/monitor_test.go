@@ -28,6 +28,7 @@ func newFixture(t *testing.T) *fixture {
 		GetTime:          func() time.Time { return f.Now },
 		GetTickInterval:  func() time.Duration { return validatortest.TickInterval },
 		GetHeader:        f.Ledger.GetHeader,
+		GetDrainNumber:   func() uint64 { return f.Ledger.GetHeader().BoundaryNumber },
 		GetHighestNumber: func() uint64 { return 0 },
 		GetPermissions:   func() recovery.Permissions { return recovery.Permissions{CanVote: true} },
 	})

@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
@@ -164,6 +165,7 @@ func (m *Monitor) tickReadPolls(now time.Time) {
 		if poll == nil || elapsed-poll.startedAt > maxCheckpointReadAge {
 			continue
 		}
+		m.dropLaggingReplies(poll)
 		if state.findMetThreshold(poll, func(reply *pollReply) bool {
 			return reply.progress.Applied < m.env.GetHeader().Number+MaxCertificateLag && !m.canHaveSignedBoundary(reply.progress.Applied)
 		}) >= 0 {
@@ -184,6 +186,27 @@ func (m *Monitor) tickReadPolls(now time.Time) {
 	}
 	if !m.config.Members.Parameters.IsSampleComplete() {
 		m.extendSlowPolls(now)
+	}
+}
+
+// dropLaggingReplies removes the replies that can be from a key whose successor votes (R20).
+func (m *Monitor) dropLaggingReplies(poll *readPoll) {
+	for position, reply := range poll.replies {
+		if reply != nil && !m.config.Members.Parameters.IsSampleComplete() && reply.progress.Applied+membership.MaxReplierLag < m.env.GetHeader().Number {
+			poll.replies[position] = nil
+		}
+	}
+}
+
+// DropReplies removes the poll replies of peer, whose seat has got new keys (R20).
+func (m *Monitor) DropReplies(peer protocol.ValidatorIndex) {
+	for _, poll := range m.readPolls.polls {
+		if poll == nil {
+			continue
+		}
+		if position := slices.Index(poll.order[:len(poll.replies)], peer); position >= 0 {
+			poll.replies[position] = nil
+		}
 	}
 }
 

@@ -2,15 +2,48 @@ package recovery
 
 import (
 	"time"
+
+	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/protocol"
 )
 
-// R13 and R20. Reservations and replies count within one configuration. A disk without a reservations file of the present one
+// R13 and R20. Reservations and replies count within one series. A disk without a reservations file of the present one
 // has never voted in it, unless it is an image. So it has an open stale test as of the boundary, whatever it has stored since.
 
 // openBoundaryTest needs no write, because the absence of the file implies the test.
 func (m *Machine) openBoundaryTest() {
 	if saved := &m.reservations.saved; m.config.Members.Number > 0 && len(m.config.Reservations) == 0 {
 		saved.openTest, saved.hasOpenTestOnDisk = &openTest{number: m.getBoundaryNumber()}, true
+	}
+}
+
+// markSuccessorStale treats the first start of a new key as that of an erased disk, because it lacks the acks of the seat's old key.
+func (m *Machine) markSuccessorStale() {
+	if m.config.HasPredecessor && len(m.config.Reservations) == 0 && m.phase == PhaseTesting {
+		m.becomeMarkingStale()
+	}
+}
+
+// isLagging reports whether a validator that has applied checkpoint number can be an old key whose successor votes.
+func (m *Machine) isLagging(number uint64) bool {
+	return m.config.Members.UsesLongReservations && number < max(m.getHighestNumber(), membership.MaxReplierLag)-membership.MaxReplierLag
+}
+
+// HandleHandover drops what the old keys of peers have sent. boundary is that of the first handover that this validator has just learned of.
+func (m *Machine) HandleHandover(now time.Time, boundary uint64, peers []protocol.ValidatorIndex) {
+	state := &m.reservations
+	for _, peer := range peers {
+		if m.replies != nil {
+			m.replies[peer], m.hasNewReply = progressReply{}, true
+		}
+		if state.tables != nil && state.tables.sources[peer].nextValidator > 0 {
+			state.tables = nil
+		}
+	}
+	// The new keys claim the lost acks only up to this epoch.
+	if own := state.long.saved; own.LastEpoch > boundary+m.countLongEpochs() {
+		state.long.saved, state.confirmedEpoch = EpochReservation{}, 0
+		m.recordSavedReservation(now, own)
 	}
 }
 

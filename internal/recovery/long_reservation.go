@@ -169,7 +169,7 @@ func (m *Machine) requestAcks(now time.Time) {
 // A stale disk acks nothing: it makes no reservation, so no peer could show this start to an image that replaces the disk.
 func (m *Machine) handleLongReservation(from protocol.ValidatorIndex, received EpochReservation) {
 	state, logged := &m.reservations.long, &m.reservations.logged[from]
-	if m.isStale() || received.LastEpoch > m.getHighestNumber()+m.countLongEpochs()+1 {
+	if m.isStale() || m.isLagging(m.getAppliedNumber()) || received.LastEpoch > m.getHighestNumber()+m.countLongEpochs()+1 {
 		return
 	}
 	file := &m.reservations.saved

@@ -32,6 +32,7 @@ type Store interface {
 
 // Config holds the dependencies of a Machine, and what the disk held at the start.
 type Config struct {
+	// Members is the first configuration of the series.
 	Members *membership.Configuration
 	Self    protocol.ValidatorIndex
 	Keyring protocol.Keyring
@@ -42,7 +43,9 @@ type Config struct {
 
 	// IsContinuing means that this process had all its live votes when it applied the boundary before Members.
 	IsContinuing bool
-	IsStale      bool
+	// HasPredecessor means that a handover since Members has given this key its seat (R20).
+	HasPredecessor bool
+	IsStale        bool
 	// IsVouched means that the operator has declared the disk current.
 	IsVouched bool
 	// HasLostVotes means that the operator has vouched for the disk although it can lack votes, also before an earlier start.
@@ -160,6 +163,7 @@ func New(now time.Time, config Config, env Env) (*Machine, error) {
 		reservations: reservationState{
 			logged: make([]EpochReservation, validatorCount), ackedEpochs: make([]uint64, validatorCount), ackCounts: map[uint64]int{},
 			recoveredNumber: config.RecoveredNumber, tableBudget: peerbudget.New(tableLimits), earlyNonces: map[protocol.ValidatorIndex]uint64{},
+			hasShownUnsigned: map[protocol.ValidatorIndex]bool{},
 		},
 	}
 	// A batch leaves before it is durable. So an earlier start can have sealed batches in the live epochs
@@ -169,6 +173,7 @@ func New(now time.Time, config Config, env Env) (*Machine, error) {
 		m.firstOwnEpoch = protocol.FirstBatchEpoch
 	}
 	m.initializeLostVotes()
+	m.markSuccessorStale()
 	restoreReservations := m.restoreSavedState
 	if config.Members.UsesLongReservations {
 		restoreReservations = m.initializeLongReservations

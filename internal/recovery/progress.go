@@ -96,7 +96,7 @@ func (m *Machine) HandleProgress(from protocol.ValidatorIndex, message []byte) (
 	}
 	if from != m.config.Self && !m.isVoting() {
 		reply := progressReply{
-			number: progress.HighestNumber, uncertainEpoch: progress.UncertainEpoch, reserved: progress.Bound,
+			number: progress.HighestNumber, appliedNumber: progress.AppliedNumber, uncertainEpoch: progress.UncertainEpoch, reserved: progress.Bound,
 			hasReply: true, isVoting: progress.IsVoting, isResuming: progress.IsResuming, disk: progress.Disk,
 		}
 		m.applyEarlierReply(from, &reply)

@@ -98,6 +98,8 @@ type reservationState struct {
 	// startLostEpoch is savedState.lostEpoch at the start. earlyNonces holds each peer's last nonce that was answered during the stale test.
 	startLostEpoch uint64
 	earlyNonces    map[protocol.ValidatorIndex]uint64
+	// hasShownUnsigned marks the peers whose reservation of this seat has no valid signature of this key.
+	hasShownUnsigned map[protocol.ValidatorIndex]bool
 	// fenceNumber is at least the recoveredNumber of every validator that has received a table from this one.
 	fenceNumber uint64
 	tableBudget *peerbudget.Budget
@@ -135,12 +137,16 @@ func (m *Machine) signReservation(signed EpochReservation) EpochReservation {
 
 // provesRollback reports whether a peer holds a reservation of this validator that the disk lacks.
 func (m *Machine) provesRollback(from protocol.ValidatorIndex, shown EpochReservation) bool {
-	if !shown.isLaterThan(&m.reservations.logged[m.config.Self]) || shown.LastEpoch <= m.startNumber || m.env.IsFaulty(from) {
+	if !shown.isLaterThan(&m.reservations.logged[m.config.Self]) || shown.LastEpoch <= m.startNumber || m.env.IsFaulty(from) || m.reservations.hasShownUnsigned[from] {
 		return false
 	}
 	signed := protocol.SignedDigest{Signer: m.config.Self, Digest: m.computeReservationDigest(&shown), Signature: shown.signature}
 	isSigned := m.config.Keyring.Verify(signed)
-	if !isSigned {
+	switch {
+	case isSigned:
+	case m.config.HasPredecessor: // R20: the seat's old key can have signed it.
+		m.reservations.hasShownUnsigned[from] = true
+	default:
 		m.env.MarkFaulty(from)
 	}
 	return isSigned
@@ -222,8 +228,10 @@ func (m *Machine) handleReservation(from protocol.ValidatorIndex, message []byte
 	}
 }
 
-// canAck is false for a stale disk, which can have lost its fence.
-func (m *Machine) canAck() bool { return m.hasPassed() && !m.isStale() }
+// canAck is false for a stale disk, which can have lost its fence, and for a key that can have a successor (R20).
+func (m *Machine) canAck() bool {
+	return m.hasPassed() && !m.isStale() && !m.isLagging(m.getAppliedNumber())
+}
 
 func (m *Machine) handleReservationAck(from protocol.ValidatorIndex, message []byte) {
 	reader := wire.NewReader(message[1:])

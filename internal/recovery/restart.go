@@ -25,10 +25,10 @@ const (
 
 // progressReply is the latest answer of one validator to this start's nonce.
 type progressReply struct {
-	number, uncertainEpoch         uint64
-	reserved                       ReservationRank
-	hasReply, isVoting, isResuming bool
-	disk                           DiskState
+	number, appliedNumber, uncertainEpoch uint64
+	reserved                              ReservationRank
+	hasReply, isVoting, isResuming        bool
+	disk                                  DiskState
 }
 
 func (m *Machine) tickFollower(now time.Time) {
@@ -112,7 +112,7 @@ func (m *Machine) queryProgress(now time.Time) {
 	m.queriedAt, m.queryInterval = now, min(2*m.queryInterval, maxQueryInterval)
 	var targets []protocol.ValidatorIndex
 	for index, reply := range m.replies {
-		isOpen := (!reply.isVoting || reply.number > m.getHighestNumber()) && (!m.hasVotingQuorum || !m.canStore())
+		isOpen := (!reply.isVoting || !m.isCounted(&reply)) && (!m.hasVotingQuorum || !m.canStore())
 		if peer := protocol.ValidatorIndex(index); peer != m.config.Self && (isOpen || m.isCosigning() || m.isTestOpen() && m.isCertificateOverdue(now)) {
 			targets = append(targets, peer)
 		}

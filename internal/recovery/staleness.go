@@ -26,6 +26,8 @@ type replyCounts struct {
 	// unreservedCount of the currentCount validators have no reservation in which a vote can be missing from the disk.
 	// uncertainCount of those can have lost one, but only in a way for which they count toward f.
 	unreservedCount, uncertainCount int
+	// hasLaggingReply means that a validator must catch up before its reply counts, and can be waiting for that of this one.
+	hasLaggingReply bool
 	// missing holds the first validators that are not among the currentCount, and reserved the first that are not unreserved.
 	missing, reserved []protocol.ValidatorIndex
 }
@@ -59,7 +61,7 @@ func (m *Machine) tickStaleTest() {
 		m.passStaleTest()
 	case saved.hasOpenTestOnDisk:
 		m.becomeDeferred()
-	case saved.openTest == nil && m.getHighestNumber() > m.getAppliedNumber() && (hasReplies || m.hasTestTimedOut()):
+	case saved.openTest == nil && m.getHighestNumber() > m.getAppliedNumber() && (hasReplies || m.hasTestTimedOut() || m.counts.hasLaggingReply && m.isLagging(m.getAppliedNumber())):
 		saved.openTest = &openTest{number: m.startNumber, startEpoch: m.reservations.startEpoch}
 		saved.requestUrgentWrite()
 	}
@@ -136,6 +138,11 @@ func (m *Machine) countStaleTestReplies() int {
 	return count
 }
 
+// isCounted reports whether a verified certificate backs reply, and its sender does not lag (R20).
+func (m *Machine) isCounted(reply *progressReply) bool {
+	return reply.hasReply && reply.number <= m.getHighestNumber() && !m.isLagging(reply.appliedNumber)
+}
+
 // countReplies ignores a later reservation that is below the highest certificate, because the stalled path first applies that checkpoint.
 func (m *Machine) countReplies() replyCounts {
 	var counts replyCounts
@@ -149,7 +156,8 @@ func (m *Machine) countReplies() replyCounts {
 		return append(named, protocol.ValidatorIndex(index))
 	}
 	for index, reply := range m.replies {
-		if !reply.hasReply || reply.number > backedNumber {
+		if !m.isCounted(&reply) {
+			counts.hasLaggingReply = counts.hasLaggingReply || reply.hasReply && m.isLagging(reply.appliedNumber)
 			counts.missing = appendNamed(counts.missing, index)
 			continue
 		}

@@ -13,7 +13,7 @@ import (
 	"voltra.dev/voltra/internal/wire"
 )
 
-// R20. A Replica runs one configuration, and ends with its boundary. The Supervisor then builds the next one.
+// R20. A Replica runs one series of configurations, and ends with the boundary of a drain. The Supervisor then builds the next one.
 
 // storeCheckpoint executes and stores the checkpoint after config.Ledger. It runs in a job, and returns the size of the bundle.
 func storeCheckpoint(config *Config, bundle *checkpoint.Bundle, decoded map[protocol.Hash]*lane.Batch) (transition *ledger.Transition, bundleBytes int, err error) {
@@ -64,9 +64,6 @@ func (r *Replica) handleBoundaryCertificate(now time.Time, certificate *agreemen
 	r.endVoting(now)
 	r.coordinator.HandleCertificate(now, certificate.Signers[r.random.IntN(len(certificate.Signers))], certificate)
 }
-
-// hasPassedBoundary reports whether the applied checkpoint is the last one of r.members.
-func (r *Replica) hasPassedBoundary() bool { return r.header.ConfigurationRoot != r.members.Hash }
 
 // isObserverRequest reports whether a Replica answers a message of kind from a peer that is no member.
 func isObserverRequest(kind wire.Kind) bool {

@@ -25,7 +25,8 @@ func TestMessageOfAnEarlierConfigurationGetsOnlyANotice(t *testing.T) {
 
 func TestReservationsFileCountsInOneConfiguration(t *testing.T) {
 	importConfig := func(number uint64, config Config) Config {
-		return newScope(&membership.Configuration{Number: number}).importConfig(config)
+		members := &membership.Configuration{Number: number}
+		return newScope(members, members).importConfig(config)
 	}
 	for writerNumber := range uint64(3) {
 		disk := &testDisk{}

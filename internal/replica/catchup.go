@@ -6,7 +6,6 @@ import (
 
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/catchup"
-	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -16,7 +15,7 @@ func (r *Replica) newDownloader(now time.Time) *catchup.Downloader {
 	config := &r.config
 	return catchup.NewDownloader(now, catchup.Config{
 		Genesis: config.Genesis, Membership: config.Membership, Members: r.members, Self: config.Self, Cache: config.Cache,
-		GetKeyring: func(*membership.Configuration) protocol.Keyring { return config.Keyring },
+		GetKeyring: r.getKeyring,
 		Actions:    &r.output.Actions, Random: r.random, Nonce: r.recovery.GetNonce(),
 		Certificate: config.Certificate, IsArchive: config.IsArchive, FollowsStateSync: config.FollowsStateSync,
 	}, catchup.Env{

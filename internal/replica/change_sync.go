@@ -35,17 +35,31 @@ type changeSync struct {
 	requests *egress.Queue[uint64]
 }
 
-func (s *Supervisor) handleOtherScope(from membership.PeerID, number uint64, message []byte) {
+// handleOtherScope reports whether message is of this series, and is to be processed.
+func (s *Supervisor) handleOtherScope(from membership.PeerID, number uint64, message []byte) (isAccepted bool) {
 	ownNumber := s.scope.members.Number
 	if number < ownNumber {
 		s.output.Send(wire.NewMessage(wire.KindChangeNotice, ownNumber), from)
-		return
+		return number >= s.scope.series.Number && (GetMessageKind(message) != wire.KindCertificateRequest || s.canVerifyHighest(number))
 	}
-	s.recordClaimant(from)
+	if s.recordClaimant(from); number == ownNumber+1 && s.isHandoverPending() {
+		return true
+	}
 	if number == ownNumber+1 && len(message) <= maxEarlyMessageBytes {
 		early := append(s.changes.earlyMessages[from], message)
 		s.changes.earlyMessages[from] = early[max(0, len(early)-maxEarlyMessages):]
 	}
+	return false
+}
+
+// canVerifyHighest reports whether the keys of the earlier configuration number have signed this validator's highest certificate.
+func (s *Supervisor) canVerifyHighest(number uint64) bool {
+	return s.observer == nil && number+1 == s.scope.members.Number && s.member.replica.downloader.GetHighestNumber() < s.scope.members.FirstEpoch
+}
+
+func (c *changeSync) clearClaims() {
+	c.claimants = nil
+	clear(c.isClaimant)
 }
 
 // replayEarlyMessages gives a new Replica the leases and reservations of the peers that have passed the boundary first.
@@ -57,8 +71,7 @@ func (s *Supervisor) replayEarlyMessages() {
 			s.HandleMessage(s.now, from, message)
 		}
 	}
-	s.changes.claimants = nil
-	clear(s.changes.isClaimant)
+	s.changes.clearClaims()
 }
 
 func (s *Supervisor) recordClaimant(peerID membership.PeerID) {
@@ -107,12 +120,18 @@ func (s *Supervisor) serveChange() {
 	})
 }
 
+// holdsHandoverCertificate reports whether the Replica will store the next change with its checkpoint, after the usual delay.
+func (s *Supervisor) holdsHandoverCertificate() bool {
+	running := s.member.replica
+	return s.isHandoverPending() && running.header.Number+1 == running.header.BoundaryNumber && running.downloader.GetNextBundle() != nil
+}
+
 func (s *Supervisor) tickChanges() {
 	state := &s.changes
 	if state.requests != nil {
 		s.serveChange()
 	}
-	isDelayed := s.observer == nil && (s.isApplying() || s.now.Sub(state.claimedAt) < changePullDelay)
+	isDelayed := s.observer == nil && (s.isApplying() || s.now.Sub(state.claimedAt) < changePullDelay || s.holdsHandoverCertificate())
 	if len(state.claimants) == 0 || isDelayed || s.now.Sub(state.pulledAt) < changePullInterval {
 		return
 	}

@@ -79,6 +79,8 @@ type Config struct {
 	SelectOperations func() [][]byte
 	OnOperations     func([][]byte)
 	IsContinuing     bool
+	// getKeyring is SupervisorConfig.GetKeyring, or nil without a Supervisor.
+	getKeyring func(*membership.Configuration) protocol.Keyring
 	// Ledger is at the last stored checkpoint.
 	Ledger ledger.Ledger
 	Store  Store

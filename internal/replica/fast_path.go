@@ -32,6 +32,7 @@ func (r *Replica) newFastPath(now time.Time, activity *payerchain.Activity) *fas
 			return fastpath.Timing{Tick: config.Timing.Tick, BatchInterval: config.Timing.BatchInterval, EpochInterval: config.Timing.EpochInterval}
 		},
 		GetHeader:         r.getHeader,
+		GetDrainNumber:    r.getDrainNumber,
 		GetPermissions:    r.recovery.GetPermissions,
 		IsFaulty:          r.isFaulty,
 		MarkFaulty:        r.markFaulty,

@@ -31,7 +31,7 @@ type heldSubmission struct {
 // Submit implements Machine.
 func (s *Supervisor) Submit(now time.Time, submission gateway.Submission) {
 	s.now = now
-	if s.config.Ledger.GetHeader().BoundaryNumber != 0 || now.Before(s.handover.readyUntil) || s.isDraining() {
+	if s.member != nil && s.member.replica.drainNumber != 0 || now.Before(s.handover.readyUntil) || s.isDraining() {
 		s.handover.submissions[submission.RequestID] = submission
 	}
 	needsBatch := !submission.IsObservation && !submission.IsFollowUp

@@ -109,7 +109,7 @@ func (s *Supervisor) applyObservedBundle() {
 			if transition.Header.Number+reads.MaxCertificateLag >= o.downloader.GetHighestNumber() {
 				s.declareReady(transition.Header.Number)
 			}
-			if transition.Header.ConfigurationRoot != o.members.Hash || o.members.FindIndex(config.Self) < 0 {
+			if !s.isInLatestSeries() || !s.canRunReplica() {
 				s.applyObservedBundle()
 			}
 		}
@@ -137,6 +137,8 @@ func (s *Supervisor) describeObserver() Status {
 		status.State = StateSyncing
 		status.Detail = fmt.Sprintf("catching up from checkpoint %d in configuration %d to certificate %d in configuration %d",
 			status.Checkpoint, state.Current.Number, status.HighestCertificate, number)
+	case state.Pending != nil && state.Current.FindIndex(self) >= 0:
+		status.Detail = fmt.Sprintf("this validator's key has no seat any more; the seat's new key takes over in epoch %d", state.Pending.FirstEpoch)
 	case state.Pending != nil && state.Pending.FindIndex(self) >= 0:
 		status.Detail = fmt.Sprintf("this validator observes, and votes from epoch %d on", state.Pending.FirstEpoch)
 	case state.FindCandidate(self) != nil:

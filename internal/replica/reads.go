@@ -17,6 +17,7 @@ func (r *Replica) newReadMonitor(now time.Time) *reads.Monitor {
 		GetTime:           r.getTime,
 		GetTickInterval:   func() time.Duration { return r.config.Timing.Tick },
 		GetHeader:         r.getHeader,
+		GetDrainNumber:    r.getDrainNumber,
 		GetHighestNumber:  r.downloader.GetHighestNumber,
 		GetPermissions:    r.recovery.GetPermissions,
 		GetCheckpointLock: func() reads.CheckpointLock { return r.coordinator },

@@ -39,7 +39,7 @@ const MaxShardBytes = 4400
 // Replica is one validator. It is not safe for concurrent use.
 type Replica struct {
 	config Config
-	// members is the configuration of both live epochs. It is fixed, so another one needs a new Replica.
+	// members is the first configuration of the series, so its keys can be outdated. Another series needs a new Replica.
 	members       *membership.Configuration
 	output, taken Output
 	random        *rand.Rand
@@ -72,8 +72,16 @@ type Replica struct {
 	reviewer *proposalReviewer
 	// conflict is nil unless the replica has stopped.
 	conflict *Conflict
-	// ending is nil until the boundary is certified.
-	ending *ending
+
+	// configurationHash and keyring belong to the closing epoch's configuration.
+	configurationHash protocol.Hash
+	keyring           seriesKeyring
+	// handedOver holds the seats of a pending handover. drainNumber is the boundary of any other pending change, or 0.
+	handedOver  []protocol.ValidatorIndex
+	drainNumber uint64
+	// ending is nil until the boundary of a drain is certified, or this key is retired. hasEnded means that no further checkpoint is applied.
+	ending   *ending
+	hasEnded bool
 
 	peers []peerState
 	idle  idleState
@@ -122,16 +130,20 @@ func New(now time.Time, config Config) (*Replica, error) {
 	}
 	records := config.Records
 	config.Records = nil
-	members := config.Membership.GetConfiguration(config.Ledger.GetHeader().Number + 1)
+	current := config.Membership.GetConfiguration(config.Ledger.GetHeader().Number + 1)
+	members := config.Membership.GetChange(config.Membership.GetSeriesStart(current.Number)).Configuration
 	r := &Replica{
 		config: config, members: members, now: now, random: rand.New(rand.NewChaCha8(config.Seed)),
-		header: config.Ledger.GetHeader(), peers: make([]peerState, len(members.Validators)), conflict: config.Conflict,
+		header: config.Ledger.GetHeader(), peers: make([]peerState, len(members.Validators)), conflict: config.Conflict, configurationHash: current.Hash,
 	}
+	r.keyring.current.Store(new(config.Keyring))
+	r.config.Keyring = &r.keyring
+	r.followGovernance()
 	r.checkpointParts = checkpoint.NewRequestQueue(config.Egress, r.members.CountBudgetedValidators())
 	r.networkClock = networktime.NewClock(now, &members.Parameters)
 	r.steadyClock = networktime.NewSteadyClock(now, r.header.GetTimeFloorMillis(1), maxMeasuredEpochDuration)
 	var err error
-	if r.recovery, err = r.newRecovery(now, len(records) > 0); err != nil {
+	if r.recovery, err = r.newRecovery(now, len(records) > 0, current.Validators[config.Self].PeerID != members.Validators[config.Self].PeerID); err != nil {
 		return nil, err
 	}
 	r.config.Reservations = nil
@@ -221,7 +233,7 @@ func (r *Replica) SetTiming(timing Timing) {
 
 // HandleMessage implements Machine.
 func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, message []byte) {
-	if len(message) == 0 || int(from) >= len(r.peers) && !isObserverRequest(wire.Kind(message[0])) || r.conflict != nil || r.ending != nil && r.hasPassedBoundary() {
+	if len(message) == 0 || int(from) >= len(r.peers) && !isObserverRequest(wire.Kind(message[0])) || r.conflict != nil || r.hasEnded {
 		return
 	}
 	r.now = now
@@ -292,7 +304,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 		return now.Add(fastpath.RefreshInterval)
 	}
 	if r.ending != nil {
-		if !r.hasPassedBoundary() {
+		if !r.hasEnded {
 			r.tickCheckpoint(now)
 		}
 		return now.Add(r.config.Timing.Tick)

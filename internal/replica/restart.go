@@ -15,13 +15,13 @@ import (
 
 // This file connects the recovery.Machine, which decides what a restarted validator may do (R13).
 
-func (r *Replica) newRecovery(now time.Time, hasRecords bool) (*recovery.Machine, error) {
+func (r *Replica) newRecovery(now time.Time, hasRecords, hasPredecessor bool) (*recovery.Machine, error) {
 	config := &r.config
 	return recovery.New(now, recovery.Config{
 		Members: r.members, Self: config.Self, Keyring: config.Keyring, Store: config.Store, Actions: &r.output.Actions, Random: r.random,
 		IsContinuing: config.IsContinuing, IsStale: config.IsStale, IsVouched: config.IsVouched, HasLostVotes: config.HasLostVotes, FollowsStateSync: config.FollowsStateSync,
 		MissingVoteEpoch: config.MissingVoteEpoch, FirstStampNumber: config.FirstStampNumber,
-		RecoveredNumber: config.RecoveredNumber, Reservations: config.Reservations, HasStoppedCleanly: config.HasStoppedCleanly, HasRecords: hasRecords,
+		RecoveredNumber: config.RecoveredNumber, Reservations: config.Reservations, HasStoppedCleanly: config.HasStoppedCleanly, HasRecords: hasRecords, HasPredecessor: hasPredecessor,
 	}, recovery.Env{
 		GetTime:               r.getTime,
 		GetHeader:             r.getHeader,
@@ -62,8 +62,8 @@ func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []
 	if reader.Finish() != nil {
 		return
 	}
-	if int(from) >= len(r.peers) { // an observer
-		r.output.Send(recovery.Progress{Nonce: nonce, HighestNumber: r.downloader.GetHighestNumber(), AppliedNumber: r.header.Number}.Encode(), from)
+	if int(from) >= len(r.peers) { // An observer can be an old key, whose stale test must not count this reply.
+		r.output.Send(recovery.Progress{Nonce: nonce, HighestNumber: r.downloader.GetHighestNumber(), AppliedNumber: r.header.Number, Disk: recovery.DiskStale}.Encode(), from)
 		return
 	}
 	r.output.Send(r.recovery.BuildProgress(from, nonce).Encode(), from)

@@ -10,7 +10,8 @@ import (
 )
 
 // R20. Epochs separate the votes of two configurations. The messages and records without an epoch of their own, and the
-// reservations file, are *scoped*: after the genesis they carry the number of their configuration, and no other one reads them.
+// reservations file, are *scoped*: after the genesis they carry the number of a configuration, and no other series reads them.
+// A message has the sender's latest number, so that a validator learns of a handover. The disk has the first number of the series.
 
 var isScopedKind = [256]bool{
 	wire.KindLease: true, wire.KindLeaseAck: true, wire.KindReadPoll: true, wire.KindReadPollReply: true,
@@ -23,13 +24,14 @@ const scopedReservationsTag = 1
 
 // scope converts between the host's view and that of one configuration. A peer that is no member gets an index above those of the members.
 type scope struct {
-	members *membership.Configuration
+	// series is the first configuration of the series of members.
+	members, series *membership.Configuration
 	// indexes is by peer ID. It is nil if each member's index is its peer ID.
 	indexes []protocol.ValidatorIndex
 }
 
-func newScope(members *membership.Configuration) *scope {
-	s, isIdentity := &scope{members: members}, true
+func newScope(members, series *membership.Configuration) *scope {
+	s, isIdentity := &scope{members: members, series: series}, true
 	for index, validator := range members.Validators {
 		for len(s.indexes) <= int(validator.PeerID) {
 			s.indexes = append(s.indexes, protocol.ValidatorIndex(len(members.Validators)+len(s.indexes)))
@@ -81,8 +83,8 @@ func (s *scope) exportActions(actions *protocol.Actions) {
 		}
 	}
 	for index := range actions.Records {
-		if record := &actions.Records[index]; record.Kind.IsScoped() {
-			record.Kind, record.Payload = wire.RecordScoped, append(append(wire.AppendUvarint(nil, number), byte(record.Kind)), record.Payload...)
+		if record := &actions.Records[index]; record.Kind.IsScoped() && s.series.Number > 0 {
+			record.Kind, record.Payload = wire.RecordScoped, append(append(wire.AppendUvarint(nil, s.series.Number), byte(record.Kind)), record.Payload...)
 		}
 	}
 }
@@ -103,7 +105,7 @@ func GetMessageKind(message []byte) wire.Kind {
 	return wire.Kind(content[0])
 }
 
-// importRecords returns records without the scoped ones of other configurations.
+// importRecords returns records without the scoped ones of other series.
 func (s *scope) importRecords(records []protocol.Record) (imported []protocol.Record) {
 	for _, record := range records {
 		var number uint64
@@ -111,7 +113,7 @@ func (s *scope) importRecords(records []protocol.Record) (imported []protocol.Re
 			reader := wire.NewReader(record.Payload)
 			number, record.Kind, record.Payload = reader.ReadUvarint(), wire.RecordKind(reader.ReadUint8()), reader.ReadRemaining()
 		}
-		if !record.Kind.IsScoped() || number == s.members.Number {
+		if !record.Kind.IsScoped() || number == s.series.Number {
 			imported = append(imported, record)
 		}
 	}
@@ -122,11 +124,11 @@ func (s *scope) importRecords(records []protocol.Record) (imported []protocol.Re
 func (s *scope) importConfig(config Config) Config {
 	config.Self, config.Records = s.getIndex(config.Self), s.importRecords(config.Records)
 	isOwnFile := !bytes.HasPrefix(config.Reservations, []byte{scopedReservationsTag})
-	if s.members.Number > 0 {
-		prefix := wire.AppendUvarint([]byte{scopedReservationsTag}, s.members.Number)
+	if s.series.Number > 0 {
+		prefix := wire.AppendUvarint([]byte{scopedReservationsTag}, s.series.Number)
 		config.Reservations, isOwnFile = bytes.CutPrefix(config.Reservations, prefix)
 		if config.Store = (scopedStore{config.Store, prefix}); config.Cache != nil {
-			config.Cache = scopedCache{config.Cache, s.members.Hash}
+			config.Cache = scopedCache{config.Cache, s.series.Hash}
 		}
 	}
 	if !isOwnFile {

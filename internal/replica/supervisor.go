@@ -38,7 +38,7 @@ type SupervisorConfig struct {
 // Supervisor is the Machine of a validator across configurations (R20). Its messages name peer IDs instead of validator indexes.
 //
 // It runs a Replica while the validator is a member of the ledger's configuration. It runs an observer while the validator
-// is no member of that, or a later configuration has begun. It is not safe for concurrent use.
+// is no member of that, its key is retired, or a later series has begun. It is not safe for concurrent use.
 type Supervisor struct {
 	// config describes the disk for the next Replica.
 	config        SupervisorConfig
@@ -91,25 +91,24 @@ func (s *Supervisor) isApplying() bool {
 
 // selectRoles starts and ends the Replica and the observer, so that they match the ledger and the history.
 func (s *Supervisor) selectRoles() error {
-	if s.isApplying() {
+	if s.followHandovers(s.now); s.isApplying() {
 		return nil
 	}
 	history, number := s.config.Membership, s.config.Ledger.GetGovernance().Current.Number
 	latest, isStart := history.GetLatest(), s.scope == nil
 	if isStart || s.scope.members != latest {
-		s.scope, s.observer = newScope(latest), nil
+		s.scope, s.observer = s.buildScope(latest.Number), nil
 	}
 	if err := s.checkVersion(latest); err != nil {
 		return err
 	}
 	isContinuing := false
-	if s.member != nil && s.member.replica.hasPassedBoundary() {
+	if s.member != nil && s.member.replica.hasEnded {
 		isContinuing = s.endMember()
 	}
 	// After a start, the log can hold final payments and checkpoint votes of an earlier configuration.
-	if s.member == nil && (number == latest.Number || isStart && number < latest.Number) && history.GetChange(number).Configuration.FindIndex(s.config.Self) >= 0 &&
-		s.config.Versions.Contains(history.GetChange(number).Configuration.ProtocolVersion) {
-		if err := s.startMember(newScope(history.GetChange(number).Configuration), isContinuing); err != nil {
+	if s.member == nil && number <= latest.Number && (isStart || s.isInLatestSeries()) && s.canRunReplica() {
+		if err := s.startMember(s.buildScope(history.GetSeriesEnd(number)), isContinuing); err != nil {
 			return err
 		}
 		if !isStart {
@@ -117,11 +116,11 @@ func (s *Supervisor) selectRoles() error {
 			s.replayEarlyMessages()
 		}
 	}
-	if s.observer != nil || s.member != nil && (number == latest.Number || s.member.replica.conflict != nil) {
+	if s.observer != nil || s.member != nil && (s.isInLatestSeries() || s.member.replica.conflict != nil) {
 		return nil
 	}
 	if s.member != nil {
-		certificate, err := agreement.DecodeCertificate(history.GetChange(number + 1).Certificate)
+		certificate, err := agreement.DecodeCertificate(history.GetChange(history.GetSeriesEnd(number) + 1).Certificate)
 		if err != nil {
 			return err
 		}
@@ -130,10 +129,15 @@ func (s *Supervisor) selectRoles() error {
 	return s.startObserver(history.GetChange(latest.Number))
 }
 
+func (s *Supervisor) buildScope(number uint64) *scope {
+	history := s.config.Membership
+	return newScope(history.GetChange(number).Configuration, history.GetChange(history.GetSeriesStart(number)).Configuration)
+}
+
 func (s *Supervisor) startMember(scope *scope, isContinuing bool) error {
 	config, host := scope.importConfig(s.config.Config), &s.config
-	config.Keyring, config.Timing, config.IsContinuing = host.GetKeyring(scope.members), host.GetTiming(scope.members), isContinuing
-	config.Egress = host.Egress.Share()
+	config.Keyring, config.Timing, config.IsContinuing = host.GetKeyring(host.Ledger.GetGovernance().Current), host.GetTiming(scope.members), isContinuing
+	config.Egress, config.getKeyring = host.Egress.Share(), host.GetKeyring
 	created, err := New(s.now, config)
 	if err != nil {
 		return err
@@ -166,9 +170,9 @@ func (s *Supervisor) HandleMessage(now time.Time, from membership.PeerID, messag
 		return
 	}
 	s.now = now
+	s.followHandovers(now)
 	if number, content, isScoped := unwrapMessage(message); isScoped {
-		if number != s.scope.members.Number {
-			s.handleOtherScope(from, number, message)
+		if number != s.scope.members.Number && !s.handleOtherScope(from, number, message) {
 			return
 		}
 		message = content

@@ -164,6 +164,13 @@ func (l *Leases) ExpireGrants(validator protocol.ValidatorIndex) {
 	}
 }
 
+// ReplacePeer drops the leases of validator in both directions, because its seat has got new keys (R20).
+func (l *Leases) ReplacePeer(validator protocol.ValidatorIndex) {
+	l.grants[validator] = grant{}
+	clear(l.lessees)
+	l.ExpireGrants(validator)
+}
+
 // Renew requests every lease again from validator, which has restarted and lost its grants.
 func (l *Leases) Renew(now time.Time, validator protocol.ValidatorIndex) {
 	for _, lease := range l.held {

@@ -14,9 +14,11 @@ import (
 	"voltra.dev/voltra/internal/governance"
 	"voltra.dev/voltra/internal/governance/governancetest"
 	"voltra.dev/voltra/internal/keyring"
+	"voltra.dev/voltra/internal/lab/history"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/replica"
 )
 
 // membershipInterval is the time between the operators' looks at the ledger.
@@ -67,8 +69,8 @@ func (c *Config) validateMembership(plan *scenario.Plan) error {
 	const maxJoinCount = 80 // which fit one operation
 	count := c.countGenesisValidators()
 	for _, step := range c.MembershipSteps {
-		if count < 1 || step.ReplaceCount+step.LeaveCount > count || step.JoinCount > maxJoinCount || plan.Tills.IsCheckout || c.ModelledValidatorCount > 0 && step.JoinCount+step.LeaveCount > 0 {
-			return fmt.Errorf("--membership has the step %+v with %d validators; expected --validators to include all newcomers, at most %d of them in a step, no --checkout, and only replacements with --reduced",
+		if count < 1 || step.ReplaceCount+step.LeaveCount > count || step.JoinCount > maxJoinCount || (plan.Tills.IsCheckout || c.ModelledValidatorCount > 0) && step.JoinCount+step.LeaveCount > 0 {
+			return fmt.Errorf("--membership has the step %+v with %d validators; expected --validators to include all newcomers, at most %d of them in a step, and only replacements with --checkout or --reduced",
 				step, count, maxJoinCount)
 		}
 		count += step.JoinCount - step.LeaveCount
@@ -86,6 +88,31 @@ type membershipState struct {
 	operations [][]byte
 	// runningCount validators have been admitted.
 	runningCount int
+	// stepOffset is the start of the last step. newcomers do not vote yet, and voteDelays has an element for each other admitted validator.
+	stepOffset time.Duration
+	newcomers  []newcomer
+	voteDelays []history.Millis
+}
+
+// newcomer is a validator whose step has started at requestOffset.
+type newcomer struct {
+	*validator
+	requestOffset time.Duration
+}
+
+func (s *simulation) watchNewcomers() error {
+	progress := &s.changes
+	progress.newcomers = slices.DeleteFunc(progress.newcomers, func(next newcomer) bool {
+		isVoting := next.process != nil && next.process.unwrapped.GetStatus().State == replica.StateVoting
+		if isVoting {
+			progress.voteDelays = append(progress.voteDelays, history.ConvertToMillis(s.GetOffset()-next.requestOffset))
+		}
+		return isVoting
+	})
+	if len(progress.newcomers) > 0 {
+		s.scheduleAction(s.GetOffset()+membershipInterval, s.watchNewcomers)
+	}
+	return nil
 }
 
 // driveMembership plays the operators after each checkpoint, until all steps are complete.
@@ -97,8 +124,12 @@ func (s *simulation) driveMembership() (err error) {
 		if header.Number+1 == header.BoundaryNumber {
 			s.scheduleBoundaryFaults()
 		}
+		if len(progress.newcomers) == 0 && progress.runningCount < int(state.NextPeerID) {
+			s.scheduleAction(s.GetOffset()+membershipInterval, s.watchNewcomers)
+		}
 		for ; progress.runningCount < int(state.NextPeerID); progress.runningCount++ {
 			err = errors.Join(err, s.validators[progress.runningCount].endFault(Fault{Kind: FaultStop}))
+			progress.newcomers = append(progress.newcomers, newcomer{s.validators[progress.runningCount], progress.stepOffset})
 		}
 		s.submitOperations(state)
 		isLeaving := func(seat governance.Seat) bool { return seat.LeavingSince != 0 }
@@ -107,7 +138,7 @@ func (s *simulation) driveMembership() (err error) {
 				return err
 			}
 			progress.operations = s.signStep(state, s.config.MembershipSteps[progress.startedCount])
-			progress.startedCount++
+			progress.startedCount, progress.stepOffset = progress.startedCount+1, s.GetOffset()
 			s.submitOperations(state)
 		}
 	}
@@ -144,17 +175,21 @@ func (s *simulation) signStep(state *governance.State, step MembershipStep) (ope
 	return operations
 }
 
-// submitOperations gives each valid operation to a random member. Replacements go one at a time, so that each newcomer's peer ID is its index.
+// submitOperations gives each valid operation to a random member. Replacements go to the same one, in order, so that each newcomer's peer ID is its index.
 func (s *simulation) submitOperations(state *governance.State) {
-	hasCandidate := false
+	var gateway *process
+	var hasMotion, hasReplacement bool
 	s.changes.operations = slices.DeleteFunc(s.changes.operations, func(encoded []byte) bool {
 		operation, _ := governance.DecodeOperation(encoded) // signStep has encoded it.
 		if seat := state.FindSeat(operation.SeatID); seat == nil || seat.Counter > operation.Counter {
 			return true
 		}
-		isDeferred := hasCandidate && operation.Kind == governance.KindReplaceKeys
-		hasCandidate = hasCandidate || operation.Kind != governance.KindLeave
-		gateway := s.validators[state.Seats[s.random.IntN(len(state.Seats))].PeerID].process
+		isReplacement := operation.Kind == governance.KindReplaceKeys
+		isDeferred := isReplacement && (hasMotion || hasReplacement && state.Current.GetMaxHandoverCount() == 0)
+		if isDeferred || !isReplacement || !hasReplacement {
+			gateway = s.validators[state.Seats[s.random.IntN(len(state.Seats))].PeerID].process
+		}
+		hasMotion, hasReplacement = hasMotion || !isReplacement && operation.Kind != governance.KindLeave, hasReplacement || isReplacement
 		if _, err := state.ApplyOperation(s.changes.number+1, encoded); err == nil && gateway != nil && !isDeferred {
 			gateway.unwrapped.AddOperation(encoded)
 		}
@@ -207,16 +242,30 @@ func (s *shard) newTerminal(number int, members *membership.Configuration, rando
 	return created
 }
 
+func (s *sale) updateTerminal(members *membership.Configuration) *terminal {
+	home := s.terminal.shard
+	known := home.terminals[s.record.Terminal]
+	if members.Number <= known.members.Number {
+		return known
+	}
+	updated := home.newTerminal(int(s.record.Terminal), members, known.random)
+	if updated.till = known.till; known.till != nil {
+		for position, peerID := range known.till.gateways {
+			if index := known.members.FindIndex(peerID); index >= 0 {
+				known.till.gateways[position] = members.Validators[index].PeerID
+			}
+		}
+	}
+	return updated
+}
+
 // followConfiguration updates the terminal to the configuration of an answer. That takes no virtual time. An open sale then starts again.
 func (s *sale) followConfiguration(members *membership.Configuration) {
-	home := s.terminal.shard
-	latest := home.terminals[s.record.Terminal]
-	if members.Number > latest.members.Number {
-		latest = home.newTerminal(int(s.record.Terminal), members, latest.random)
-	}
-	if s.terminal != latest && !s.isReported {
+	if latest := s.updateTerminal(members); s.terminal != latest && !s.isReported {
 		restarted := *s
-		restarted.terminal, restarted.pollStep = latest, 0
+		if restarted.terminal, restarted.pollStep = latest, 0; s.till != nil {
+			s.till.sale = &restarted
+		}
 		s.isReported, s.isDeclined = true, true
 		restarted.startSubmission()
 	}

@@ -47,6 +47,8 @@ type Result struct {
 	// starts once the workload has ended and every honest validator votes.
 	ConvergenceTime history.Millis `json:"convergence_ms"`
 	VouchCount      int            `json:"vouch_count"`
+	// VoteDelays holds, for each validator of --membership, the time from the operators' request to its first vote.
+	VoteDelays []history.Millis `json:"vote_delays_ms,omitempty"`
 
 	// ModelledValidatorCount is set in a reduced run, whose latencies cover only the payments with attestations.
 	ModelledValidatorCount int               `json:"modelled_validator_count,omitempty"`
@@ -98,6 +100,9 @@ func (r *Result) FormatText() string {
 	text.WriteString(scenario.FormatConflicts(r.Conflicts))
 	for _, fault := range r.Faults {
 		fmt.Fprintf(&text, "fault       %v\n", fault)
+	}
+	if count := len(r.VoteDelays); count > 0 {
+		fmt.Fprintf(&text, "membership  %d new keys voted %v to %v after their request\n", count, slices.Min(r.VoteDelays), slices.Max(r.VoteDelays))
 	}
 	if r.IsConverged {
 		fmt.Fprintf(&text, "convergence a new payment was final %v after the faults ended; %d disks vouched for\n", r.ConvergenceTime, r.VouchCount)
@@ -217,7 +222,7 @@ func (s *simulation) buildResult(obstacle string) *Result {
 	record := s.history // a copy, so that the Result does not retain the simulation
 	result := &Result{
 		Summary: s.plan.Summarize(scenario.RunnerSimulator, &record), ValidatorSignatures: "keyed-hash", DefersStatuses: s.config.DefersStatuses, Faults: s.config.Faults,
-		IsConverged: obstacle == "", ConvergenceDetail: obstacle, ConvergenceTime: history.ConvertToMillis(s.measured.convergenceTime), VouchCount: s.vouchCount,
+		IsConverged: obstacle == "", ConvergenceDetail: obstacle, ConvergenceTime: history.ConvertToMillis(s.measured.convergenceTime), VouchCount: s.vouchCount, VoteDelays: s.changes.voteDelays,
 		Peaks: s.measured.peaks, VirtualSeconds: s.now.getDuration().Seconds(), History: &record,
 		ModelledValidatorCount: s.config.ModelledValidatorCount, Stages: s.summarizeStages(), Machines: s.measured.machines, Processors: s.measured.processors,
 	}

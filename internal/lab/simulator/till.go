@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
@@ -29,7 +30,9 @@ type till struct {
 
 // tillWait is a till's wait for the payment of a sale. It runs on the shard of that sale.
 type tillWait struct {
-	sale             *sale
+	sale *sale
+	// order is one of the configuration of owner.
+	owner            *terminal
 	order            *failover.Order
 	initialCollector failover.Collector
 	// idleGateways have no request. The one that has had none for longest is first.
@@ -41,7 +44,9 @@ type tillWait struct {
 
 // tillRequest has no attestors if it only asks for a report.
 type tillRequest struct {
-	wait       *tillWait
+	wait *tillWait
+	// owner is that of wait at the time of the request.
+	owner      *terminal
 	gateway    protocol.ValidatorIndex
 	attestors  []protocol.ValidatorIndex
 	proofDelay time.Duration
@@ -59,16 +64,19 @@ func (s *sale) scheduleTill() {
 	owner, home := s.terminal, s.terminal.shard
 	if owner.till == nil { // It is at the site of the terminal, and has gateways of its own.
 		siteCount := len(home.plan.Links.Sites)
-		owner.till = &till{gateways: scenario.ChooseGateways(home.plan.Seed, home.plan.TerminalCount*siteCount+int(s.record.Terminal), len(home.validators), siteCount)}
+		owner.till = &till{}
+		for _, index := range scenario.ChooseGateways(home.plan.Seed, home.plan.TerminalCount*siteCount+int(s.record.Terminal), len(owner.members.Validators), siteCount) {
+			owner.till.gateways = append(owner.till.gateways, owner.members.Validators[index].PeerID)
+		}
 	}
-	wait := &tillWait{sale: s}
+	wait := &tillWait{sale: s, owner: owner}
 	s.till = wait
 	home.scheduleCall(roundToSteps(home.plan.Tills.Start), wait.startRequests)
 	home.scheduleCall(roundToSteps(home.plan.Tills.Start+home.plan.Timeout), func() { wait.endWait(false) })
 }
 
 func (w *tillWait) startRequests() {
-	owner, home := w.sale.terminal, w.sale.terminal.shard
+	owner, home := w.owner, w.owner.shard
 	w.startOffset, w.order = home.GetOffset(), owner.policy.GetOrder(home.getTime())
 	gateways := slices.Clone(owner.till.gateways) // Other waits reorder them.
 	fanout := min(owner.till.collector.ChooseFanout(), len(gateways))
@@ -92,9 +100,9 @@ func (w *tillWait) startRequests() {
 }
 
 func (w *tillWait) sendRequest(index protocol.ValidatorIndex, proofDelay, retryDelay time.Duration) {
-	request := &tillRequest{wait: w, gateway: index, proofDelay: proofDelay, retryDelay: retryDelay}
+	request := &tillRequest{wait: w, owner: w.owner, gateway: index, proofDelay: proofDelay, retryDelay: retryDelay}
 	if proofDelay == 0 {
-		_, attestorCount := params.ChooseAttestorCount(len(w.sale.terminal.shard.validators))
+		_, attestorCount := params.ChooseAttestorCount(len(w.owner.members.Validators))
 		request.attestors = w.order.GetPrefix(attestorCount)
 	}
 	w.sale.sendToGateway(index, func(target *validator) { target.receiveTillRequest(request) })
@@ -129,14 +137,40 @@ func (r *tillRequest) handleUnavailable() {
 	})
 }
 
-func (r *tillRequest) handleProof(reply gateway.Reply) {
+// repeatAfterUpdate downloads the proof of members if the till lacks it, and repeats the request with a new order (R22).
+func (r *tillRequest) repeatAfterUpdate(members *membership.Configuration) {
+	const signatureBytes = len(payment.Signature{})
+	wait, home := r.wait, r.owner.shard
+	repeatRequest := func() {
+		if updated := wait.sale.updateTerminal(members); updated != wait.owner {
+			wait.owner, wait.order = updated, updated.policy.GetOrder(home.getTime())
+		}
+		wait.sendRequest(r.gateway, 0, r.retryDelay)
+	}
+	if wait.owner.members.Number >= members.Number {
+		repeatRequest()
+		return
+	}
+	wait.sale.sendToGateway(r.gateway, func(target *validator) {
+		target.sendToTerminal(wait.sale, members.Parameters.Quorum*signatureBytes, repeatRequest)
+	})
+}
+
+func (r *tillRequest) handleProof(reply gateway.Reply, members *membership.Configuration) {
 	if reply.Decline == gateway.DeclineNotReady {
 		r.handleUnavailable()
 		return
 	}
-	wait, owner := r.wait, r.wait.sale.terminal
+	wait, owner := r.wait, r.wait.owner
+	if !wait.isEnded && (members.Number > r.owner.members.Number || r.owner != owner) {
+		r.repeatAfterUpdate(members)
+		return
+	}
 	outcome := payment.Outcome{ID: wait.sale.payment.ID, Status: payment.StatusFinal, Epoch: reply.Outcome.Epoch}
-	if wait.isEnded || failover.VerifyProof(&owner.shard.verifier, wait.order, owner.shard.getTime(), outcome, reply.GetProof()) != nil {
+	if wait.isEnded || failover.VerifyProof(owner.verifier, wait.order, owner.shard.getTime(), outcome, reply.GetProof()) != nil {
+		if members.Number < owner.members.Number {
+			r.handleUnavailable()
+		}
 		return
 	}
 	others := slices.DeleteFunc(owner.till.gateways, func(index protocol.ValidatorIndex) bool { return index == r.gateway })
@@ -238,7 +272,8 @@ func (v *validator) sendTillReply(reply gateway.Reply) bool {
 	request := v.process.tills.byRequestID[reply.RequestID]
 	if request != nil && !reply.IsInterim {
 		delete(v.process.tills.byRequestID, reply.RequestID)
-		v.sendToTerminal(request.wait.sale, countProofBytes(&reply), func() { request.handleProof(reply) })
+		members := v.process.ledger.GetGovernance().Current
+		v.sendToTerminal(request.wait.sale, countProofBytes(&reply), func() { request.handleProof(reply, members) })
 	}
 	return request != nil
 }
