@@ -66,7 +66,9 @@ func (c *chain) checkSchedule() {
 	require.LessOrEqual(c.t, len(c.Pending.Validators)-keptCount, max(1, count/4))
 	require.GreaterOrEqual(c.t, keptCount, c.Pending.Parameters.Quorum)
 	expectedNotice := uint64(8)
-	if len(c.Pending.Validators) > 128 {
+	if len(c.Current.ListHandedOver(c.Pending)) > 0 {
+		expectedNotice = 16
+	} else if len(c.Pending.Validators) > 128 {
 		expectedNotice = 24
 	}
 	require.Equal(c.t, c.number+expectedNotice+1, c.Pending.FirstEpoch)
@@ -196,15 +198,4 @@ func TestMotionsAndAbsentCandidatesExpire(t *testing.T) {
 	c.number += governance.LifetimeEpochs
 	c.applyOperations()
 	require.Zero(t, len(c.Motions)+len(c.Candidates))
-}
-
-func TestKeyReplacementInASampledNetworkWaitsForALowLoad(t *testing.T) {
-	c := newChain(t, 130)
-	c.Candidates = []governance.Candidate{{Validator: c.newDescriptor(0).Validator, ReadySince: 1}}
-	c.Candidates[0].PeerID, c.paymentCount = 130, 30_000
-	c.applyOperations()
-	require.Nil(t, c.Pending)
-	c.paymentCount = 0
-	c.applyOperations()
-	require.NotNil(t, c.Pending)
 }

@@ -37,6 +37,8 @@ type supervisedNetwork struct {
 	hosts []supervisedHost
 	// boundary is that of the last scheduled change.
 	boundary uint64
+	// usesEd25519 gives later starts keyrings that tell the keys of one index apart.
+	usesEd25519 bool
 }
 
 func newSupervisedNetwork(t *testing.T, validatorCount int) *supervisedNetwork {
@@ -79,13 +81,16 @@ func (n *supervisedNetwork) startHost(index int) {
 	host.Supervisor, err = NewSupervisor(n.now, SupervisorConfig{
 		Config: Config{
 			Genesis: n.genesis, Membership: host.history, Self: self, Ledger: state, Store: host.disk, MaxMessageBytes: 1400, Seed: [32]byte{n.startCount},
-			Certificate: host.disk.certificate, IsStale: host.disk.isStale, Records: host.disk.records, Reservations: host.disk.reservations,
+			Certificate: host.disk.certificate, IsStale: host.disk.isStale, RecoveredNumber: host.disk.recoveredNumber, Records: host.disk.records, Reservations: host.disk.reservations,
 			SaveChange: func(change *membership.Change) error {
 				require.Less(n.t, uint64(len(host.disk.bundles)), change.Configuration.FirstEpoch-1, "the change must be durable before its boundary")
 				return nil
 			},
 		},
 		GetKeyring: func(members *membership.Configuration) protocol.Keyring {
+			if n.usesEd25519 {
+				return keyring.New(getTestSeed(self), members.GetPublicKeys())
+			}
 			return keyringtest.PlainKeyring(members.FindIndex(self))
 		},
 		GetTiming:     func(*membership.Configuration) Timing { return testTiming },
