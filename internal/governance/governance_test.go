@@ -67,7 +67,7 @@ func (c *chain) checkSchedule() {
 	require.GreaterOrEqual(c.t, keptCount, c.Pending.Parameters.Quorum)
 	expectedNotice := uint64(8)
 	if len(c.Current.ListHandedOver(c.Pending)) > 0 {
-		expectedNotice = 16
+		expectedNotice = 12
 	} else if len(c.Pending.Validators) > 128 {
 		expectedNotice = 24
 	}

@@ -16,7 +16,7 @@ const (
 	// sampledNoticeEpochs replaces it for a configuration with partial samples. It exceeds the time for which a sample is known before its last use.
 	sampledNoticeEpochs = 24
 	// handoverNoticeEpochs is shorter, because no validator changes its index, and so the period of its sample.
-	handoverNoticeEpochs = 16
+	handoverNoticeEpochs = 12
 	// MinValidatorCount is the least size that tolerates a faulty validator. A removal that would go below it waits for a newcomer.
 	MinValidatorCount = 5
 

@@ -8,7 +8,7 @@ import (
 // The configurations from one drain to the next are a *series*, in which each index keeps its seat.
 const (
 	// MaxReplierLag is the most checkpoints that a validator with partial samples can be behind if its replies are to count.
-	MaxReplierLag = 8
+	MaxReplierLag = 4
 	// RetirementLeadEpochs before the boundary of its handover, an old key stops. So its replies no longer count once that boundary is certified.
 	RetirementLeadEpochs = MaxReplierLag + 1
 )
