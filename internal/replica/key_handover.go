@@ -64,6 +64,7 @@ func (r *Replica) followGovernance() {
 		r.configurationHash = r.header.ConfigurationRoot
 		r.keyring.current.Store(new(r.getKeyring(state.Current)))
 		for _, index := range r.handedOver {
+			r.peers[index].isFaulty = false // The old keyring has rejected whatever the new key has signed.
 			r.leases.ReplacePeer(index)
 			r.gateway.ReplaceAttestor(index)
 			r.certifier.ReplaceSigner(index)
