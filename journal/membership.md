@@ -47,11 +47,4 @@ The history now keeps the genesis and the last two changes whole, and of the oth
 
 ## Open
 
-**KB711.** Each change drains, and nothing limits how often a seat replaces its keys. A limit for each seat is not enough, since 400 liars can take turns. The handover below removes the pause.
-
-**Key replacement without a pause** is not built. At an unchanged size, the replica can stay:
-
-1. The affected seats get no lane and no leader role in B+1 and B+2, and `isBeyondBoundary` is false.
-2. On applying B, everyone swaps those indexes' keys and peer IDs, and drops their leases, statuses and reservations. The scope then needs a number that only a drain raises.
-3. The old holder has voted in B+1 at most. The new one votes after it has applied B+1, as after a lost disk, and first claims the lost reservations.
-4. From B-1 to B+2, a seat counts toward f if either holder is faulty. So at most n/100 seats change at once.
+A drain at peak load is slow. Keys no longer need one above 128 validators; see [key-handover.md](key-handover.md).

@@ -1,0 +1,33 @@
+# Replacing keys without a pause
+
+**Problem (KB711).** Every change drained the network and built a new Replica. At peak load that gave a p99 of 13 s, so a replacement waited up to a day for a low load, during which a leaked key still voted. And 400 liars could order drains in turn.
+
+## Decisions
+
+The rule is R20's [handover](../docs/safety.md#handovers): a seat is one validator that loses its disk. The configuration, its change and everything outside the validators stay as they were.
+
+| Question | Options | Choice |
+|---|---|---|
+| How faults are counted | Receivers ignore the seats in B+1, which keeps assumption 1 as it was, but needs a filter in statuses, reports and votes. A seat is faulty if either key is | The second. One operator chooses both keys, so the count rarely differs |
+| Reservations | New ones in each configuration: 4 million datagrams at 2,000 validators, and a pause until a quorum has acked. By seat | By seat. The new key starts stale, and claims the lost acks by the existing rule |
+| When the old key stops | At B, as in the first sketch. Some checkpoints before | At B-5. See below |
+| How many keys | n/100, or 20. What leaves 1,582 honest reports, or 18 | 18. With 20, liars could block checkpoint B+1 with an undetermined entry, and the missing reports would never come |
+| The notice | 24 epochs, as for a drain. 16. 12 | 12, the least that precedes every sample of epoch B. With liars at peak load an epoch lasts about 5 s |
+| The keys inside the Replica | A configuration for each epoch in every package. One keyring that switches at B | The second. Only epoch B+1 is live on both sides, and the affected seats have no lane in it |
+| What marks a handover | A field in the summary, in both SDKs. A function of the two configurations | The function |
+| A limit for each seat | 400 liars take turns | None is needed, since keys cause no drain |
+
+## What was wrong at first
+
+All were found on paper, the last two by the review.
+
+- **"The same as a lost disk."** A restarted validator ends its old process, but an old key that is cut off runs beside its successor. Its replies could complete a stale test or a read poll that hides later certificates, because those counts have a margin of one.
+  Requiring 18 more replies would stop a bare quorum, and a requester with an old image does not know which keys to ignore. So the old key stops early, and nobody counts a validator that is further behind than that.
+- **A later certificate verifies with the old keys,** of which 1,982 are unchanged. A laggard could have stored one with a signature of a removed key, and been marked faulty for serving it.
+- **A laggard's reservation** could reach beyond what the new key claims, with the ack of a faulty old key.
+- **Laggards waited 10 s for each other,** since none counted before it had caught up, and none could store before its test.
+
+## Open
+
+- **KB1060.** From B-5 until the new keys vote, nothing can make those seats part of a quorum. After B, a vouch for the new key does.
+- **KB1061.** A terminal fetches each change during its next sale, and repeats its request with a new order. Batch certificates pause for two epochs, because their seeds name the old configuration.
