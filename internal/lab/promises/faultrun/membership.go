@@ -32,6 +32,10 @@ func listMembershipScenarios() []Scenario {
 			Name: "membership-large", inject: injectGrowth, countFaulty: countFifth, countNewcomers: func(int) int { return largeJoinCount + 2 },
 			validatorCount: maxCompleteCount - largeJoinCount, rate: largeRate, reservedWalletCount: followingWalletCount,
 		},
+		{
+			Name: "handover-large", inject: injectHandovers, countFaulty: countFifth, countNewcomers: func(int) int { return 3 },
+			validatorCount: largeValidatorCount, rate: largeRate, reservedWalletCount: followingWalletCount,
+		},
 	}
 }
 
@@ -107,6 +111,17 @@ func injectGrowth(r *run) {
 	r.completeChanges(splitAtBoundary)
 	r.applyOperations(governance.KindLeave, nil, r.honest[1])
 	r.completeChanges(killBlockingSetAtBoundary)
+	r.stopRetired()
+}
+
+// injectHandovers replaces the keys of an honest validator and of a liar, for which the latency promise holds, and then one with a fault.
+func injectHandovers(r *run) {
+	defer r.startFollowingTerminal()()
+	r.setFaultyMode(scenario.FaultyMixedBasic)
+	r.replaceKeys(r.honest[0], r.faulty[0])
+	r.completeChanges(nil)
+	r.replaceKeys(r.honest[1])
+	r.completeChanges(killAllAtBoundary)
 	r.stopRetired()
 }
 
