@@ -126,6 +126,11 @@ func TestWaitForATurnIsReportedAndRejectsSubmissions(t *testing.T) {
 		expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusTooManyRequests, "overloaded")
 		require.Equal(t, admission.HostLoad{SchedulingWait: waitTime, HasRejected: true}, f.TakeLoad())
 		require.Zero(t, f.TakeLoad())
+
+		go func() { _, _ = remote.Write([]byte{1}) }()
+		_, err := connection.Read(make([]byte, 1))
+		require.NoError(t, err)
+		expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusBadRequest, "malformed_payment")
 	})
 }
 

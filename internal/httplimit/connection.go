@@ -90,7 +90,8 @@ func (c *bufferedConnection) Read(buffer []byte) (int, error) {
 		time.Sleep(readInterval - time.Since(c.input.drainedAt))
 	}
 	count, err := c.reader.Read(buffer)
-	if c.turnBytes += count + c.reader.Buffered(); err == nil && (c.turnBytes >= rejectingTurnBytes || !c.isOverrun(time.Now())) {
+	c.turnBytes += count + c.reader.Buffered()
+	if isRejectingBacklog := c.input.getBacklogTime() > 0 && c.isOverrun(time.Now()); err == nil && (!isRejectingBacklog || c.turnBytes >= rejectingTurnBytes) {
 		c.turnBytes = 0
 		c.turnWait.Store(int64(c.turns.awaitTurn()))
 	}

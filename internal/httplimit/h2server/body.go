@@ -25,11 +25,11 @@ func (c *connection) handleData(frame *http2.DataFrame) error {
 		return http2.ConnectionError(http2.ErrCodeFlowControl)
 	}
 	s := c.streams[frame.StreamID]
-	if s == nil { // The response has preceded the body.
-		if c.refundWindow(frameBytes); frame.StreamEnded() {
+	if s == nil { // The response has preceded the body. The client may finish its upload, because curl 7.88 drops the response after RST_STREAM.
+		if c.refundWindow(frameBytes); frame.StreamEnded() || frameBytes == 0 {
 			return nil
 		}
-		return c.framer.WriteRSTStream(frame.StreamID, http2.ErrCodeNo)
+		return c.framer.WriteWindowUpdate(frame.StreamID, frame.Length)
 	}
 	input := &s.input
 	if input.isDiscarded {
@@ -59,6 +59,14 @@ func (s *stream) recordInput(isLast bool) error {
 	return nil
 }
 
+// refundWindow renews the client's window for the stream, unless it is nearly whole.
+func (s *stream) refundWindow() {
+	if s.input.usedWindow >= minRefundBytes {
+		_ = s.connection.framer.WriteWindowUpdate(s.id, uint32(s.input.usedWindow))
+		s.input.usedWindow = 0
+	}
+}
+
 // discardBody returns the unread and all later bytes to the window of the connection, which they would take from the other streams.
 func (s *stream) discardBody() {
 	s.connection.refundWindow(len(s.input.unread))
@@ -78,9 +86,8 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 		isReady := len(input.unread) > 0 || input.hasEnded || input.isDiscarded
 		if !isReady && input.expectsContinue && !b.hasHeader {
 			c.writeHeader(s.id, []hpack.HeaderField{{Name: ":status", Value: "100"}}, false)
-		} else if !isReady && input.usedWindow >= minRefundBytes {
-			_ = c.framer.WriteWindowUpdate(s.id, uint32(input.usedWindow))
-			input.usedWindow = 0
+		} else if !isReady {
+			s.refundWindow()
 		}
 		input.expectsContinue = false
 		return isReady

@@ -71,14 +71,14 @@ func TestTrailersEndTheBody(t *testing.T) {
 	require.Equal(t, streamResult{status: "429", body: rejectionBody, isEnded: true}, c.results[answeredID])
 }
 
-func TestServerResetsOnlyAnUploadOfSeveralFrames(t *testing.T) {
+func TestClientCanFinishAnUploadAfterItsResponse(t *testing.T) {
 	c := connectClient(t, false, largeWindowBytes)
-	for endsStream, expected := range map[bool]string{true: "", false: "NO_ERROR"} {
-		streamID := c.startUpload(excessPath)
-		c.sendData(streamID, endsStream, "body", 0)
-		c.exchangePing()
-		require.Equal(t, expected, c.results[streamID].resetCode)
+	streamID := c.startUpload(excessPath)
+	for index := range 3 {
+		c.sendData(streamID, index == 2, "body", 0)
 	}
+	c.exchangePing()
+	require.Equal(t, streamResult{status: "429", body: rejectionBody, isEnded: true}, c.results[streamID])
 }
 
 func TestFramesOfAnAnsweredStreamKeepTheConnectionOpen(t *testing.T) {

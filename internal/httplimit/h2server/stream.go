@@ -86,9 +86,8 @@ func (s *stream) sendOutput() {
 	if !hasEnded {
 		_ = c.framer.WriteData(s.id, true, nil)
 	}
-	// An upload that has not begun is stopped by handleData. curl 7.88 drops the response if RST_STREAM precedes its body.
-	if !s.input.hasEnded && s.input.receivedBytes > 0 {
-		_ = c.framer.WriteRSTStream(s.id, http2.ErrCodeNo)
+	if !s.input.hasEnded {
+		s.refundWindow()
 	}
 	s.closeStream(errStreamEnded)
 }
