@@ -20,6 +20,7 @@ const (
 	// A request has so few payments that their longest proofs fit maxResponseBytes. The TypeScript SDK has the same sizes.
 	smallProofGroupSize, largeProofGroupSize = 64, maxResponseBytes / unthrottledBytes
 	maxConcurrentGroups                      = 32
+	typicalPaymentBytes                      = 512
 )
 
 // problemPrefix follows the payment ID in a payment.BatchProblem.
@@ -137,7 +138,7 @@ func (g *paymentGroup) runRequest(ctx context.Context, request failover.Request)
 	if len(members) == 0 {
 		return
 	}
-	var body []byte
+	body := make([]byte, 0, len(members)*typicalPaymentBytes)
 	for _, member := range members {
 		body = append(member.signed.AppendJSON(body), '\n')
 	}

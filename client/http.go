@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -13,7 +12,6 @@ import (
 	"net/url"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -155,36 +153,11 @@ func fetchJSON[T any](ctx context.Context, c *Client, target string) (value T, e
 	return value, err
 }
 
-// decodeResponse parses a final outcome in the form that validators write without encoding/json, whose scanner
-// reads the attestations twice and whose call stack makes each request's goroutine grow.
 func decodeResponse(content []byte) (payment.Response, error) {
-	if response, isParsed := parseFinalResponse(content); isParsed {
+	if response, isParsed := payment.ParseFinalResponse(content); isParsed {
 		return response, nil
 	}
 	var response payment.Response
 	err := decodeJSON(content, &response)
 	return response, err
-}
-
-// finalSuffixPattern matches the fields that follow the attestations of a payment that has just become final.
-var finalSuffixPattern = regexp.MustCompile(`^(?:,"sequence":"(\d{1,19})")?(?:,"age_ms":([1-9]\d{0,18}))?}\n?$`)
-
-func parseFinalResponse(content []byte) (response payment.Response, isParsed bool) {
-	rest, hasStart := bytes.CutPrefix(content, []byte(`{"payment_id":"`))
-	id, rest, _ := bytes.Cut(rest, []byte(`","status":"final","epoch":`))
-	epoch, rest, _ := bytes.Cut(rest, []byte(`,"attestations":"`))
-	attestations, rest, _ := bytes.Cut(rest, []byte(`"`))
-	suffix := finalSuffixPattern.FindSubmatch(rest)
-	if !hasStart || suffix == nil || response.PaymentID.UnmarshalText(id) != nil {
-		return response, false
-	}
-	var epochError, attestationsError error
-	response.Status = payment.StatusFinal
-	response.Epoch, epochError = strconv.ParseUint(string(epoch), 10, 64)
-	response.Attestations, attestationsError = base64.StdEncoding.AppendDecode(nil, attestations)
-	if sequence, err := strconv.ParseUint(string(suffix[1]), 10, 64); err == nil {
-		response.Sequence = &sequence
-	}
-	response.AgeMillis, _ = strconv.ParseUint(string(suffix[2]), 10, 64) // It is 0 if the field is absent.
-	return response, epochError == nil && attestationsError == nil
 }

@@ -22,6 +22,15 @@ type reply struct {
 	err        error          // set unless the answer is verified
 }
 
+// gatewayError defers its formatting, because an overload causes many errors and a call returns one.
+type gatewayError struct {
+	gateway string
+	cause   error
+}
+
+func (e gatewayError) Error() string { return fmt.Sprintf("gateway %s: %v", e.gateway, e.cause) }
+func (e gatewayError) Unwrap() error { return e.cause }
+
 // runRequest sends the payment to one gateway, or its void if the caller cancels or the gateway has declined it.
 //
 // The void that follows a decline has payment.AuthorityUnpayable even if the caller has a key. A gateway
@@ -257,7 +266,7 @@ func (s *submission) applyReply(now time.Time, request failover.Request, result 
 	case errors.Is(result.err, payment.ErrInvalidSignature):
 		s.cause = result.err
 	case rankCause(result.err) >= rankCause(s.cause):
-		s.cause = fmt.Errorf("gateway %s: %w", gateway, result.err)
+		s.cause = gatewayError{gateway, result.err}
 	}
 }
 

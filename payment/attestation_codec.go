@@ -99,7 +99,7 @@ func DecodeAttestors(text string, validatorCount int) ([]uint16, error) {
 	var storage [32]uint64
 	isListed := storage[:]
 	if validatorCount > 64*len(storage) {
-		isListed = make([]uint64, MaxAttestationCount/64)
+		isListed = make([]uint64, (validatorCount+63)/64) // A constant size would put 8 KiB on the stack of every submission.
 	}
 	attestors := make([]uint16, len(encoded)/2)
 	for index := range attestors {

@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/payment"
 )
 
@@ -69,10 +70,19 @@ func (s *Server) submitAll(ctx context.Context, submissions ...*requestSubmissio
 	}
 }
 
+// SetGenesisAccounts lets each request find the indexes of its accounts, which saves the event loop four cache misses.
+// Those of the genesis are the same in every state that the event loop can have.
+func (s *Server) SetGenesisAccounts(accounts *ledger.GenesisAccounts) {
+	s.genesisAccounts.Store(accounts)
+}
+
 func (s *Server) queueVerified(submitted *requestSubmission, isSigned bool) {
 	if failure := s.acceptSignatures(submitted, isSigned); failure != nil {
 		submitted.rejectSubmission(failure)
 		return
+	}
+	if accounts := s.genesisAccounts.Load(); accounts != nil {
+		submitted.entry.ResolveIndexes(accounts, accounts.CountAccounts())
 	}
 	var isQueued bool
 	submitted.queued, isQueued = s.queueSubmission(gateway.Submission{

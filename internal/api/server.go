@@ -107,6 +107,8 @@ type Server struct {
 	archive         archiveHandle
 	// appliedHeader is that of the latest applied checkpoint, which is not certified yet.
 	appliedHeader atomic.Pointer[ledger.Header]
+	// genesisAccounts is nil until SetGenesisAccounts.
+	genesisAccounts atomic.Pointer[ledger.GenesisAccounts]
 	// rejectionIndex selects one of overloadRejections.
 	rejectionIndex atomic.Int64
 }

@@ -30,7 +30,7 @@ const (
 	// maxBlockedTime ends the tracking of a payment that has had payerchain.PriorityBlocked for that long, without a submission. A follow-up is none.
 	maxBlockedTime = 30 * time.Second
 	// maxPrefetchedPayments fit into a second-level cache.
-	maxPrefetchedPayments = 512
+	maxPrefetchedPayments = 256
 )
 
 // Config holds the dependencies of a Gateway.
@@ -162,8 +162,11 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	if isStalled {
 		stalledLanes = ^g.config.Voter.FindWithheldLanes()
 	}
-	g.prefetchPending()
+	visitedCount := 0
 	g.tracked = slices.DeleteFunc(g.tracked, func(tracked *trackedPayment) bool {
+		if visitedCount++; visitedCount%maxPrefetchedPayments == 1 {
+			g.prefetchPending(g.tracked[visitedCount-1:])
+		}
 		switch {
 		case tracked.state == stateDropped:
 			return true
@@ -207,10 +210,10 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	g.router.neededLaneCount = g.congestion.countNeededLanes(g.config.Members)
 }
 
-// prefetchPending loads into the cache what Tick reads about the payments without an outcome.
-func (g *Gateway) prefetchPending() {
+// prefetchPending loads into the cache what Tick reads about the next payments.
+func (g *Gateway) prefetchPending(unvisited []*trackedPayment) {
 	var loaded int
-	for _, tracked := range g.tracked[:min(len(g.tracked), maxPrefetchedPayments)] {
+	for _, tracked := range unvisited[:min(len(unvisited), maxPrefetchedPayments)] {
 		loaded |= tracked.route.retryCount | tracked.route.seenTick | tracked.firstRequest.storage.CountAnswers()
 		if !tracked.hasOutcome() {
 			g.prefetched = append(g.prefetched, tracked.candidate)

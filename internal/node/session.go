@@ -58,6 +58,7 @@ func (n *node) runSessions(ctx context.Context) (err error) {
 	}
 	n.threads = newThreadPolicy(configuration.Runtime.MaxProcs, chooseWakeUps(n.Membership.GetLatest().Parameters).twoThreadCores) // after accountfile.Open, which can use every core
 	tuneCollector()
+	n.server.SetGenesisAccounts(accounts)
 	closeArchive, err := n.openArchive(accounts)
 	if err != nil {
 		return err

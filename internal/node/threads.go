@@ -14,6 +14,8 @@ import (
 const (
 	// With maxDefaultProcs threads, a batch verification, a checkpoint job and the collector leave one to the voting path.
 	minDefaultProcs, maxDefaultProcs = 2, 4
+	// Beyond busyCores, the requests of a busy gateway get further threads, up to maxBusyProcs.
+	busyCores, maxBusyProcs = 2, 8
 
 	usageInterval = 250 * time.Millisecond
 	// One thread serves up to oneThreadCores, where jobs are too short to delay a round.
@@ -58,7 +60,7 @@ type threadPolicy struct {
 func newThreadPolicy(maxProcs int, twoThreadCores float64) *threadPolicy {
 	policy := &threadPolicy{setCount: runtime.GOMAXPROCS, twoThreadCores: twoThreadCores}
 	if maxProcs == 0 && os.Getenv("GOMAXPROCS") == "" {
-		maxProcs = min(max(runtime.GOMAXPROCS(0), minDefaultProcs), maxDefaultProcs)
+		maxProcs = min(max(runtime.GOMAXPROCS(0), minDefaultProcs), maxBusyProcs)
 		policy.maxCount = maxProcs
 		policy.count.Store(int64(maxProcs))
 	}
@@ -92,6 +94,8 @@ func (p *threadPolicy) chooseCount(cores float64) int {
 		return min(1, p.maxCount)
 	case cores <= p.twoThreadCores:
 		return min(minDefaultProcs, p.maxCount)
+	case cores <= busyCores:
+		return min(maxDefaultProcs, p.maxCount)
 	default:
 		return p.maxCount
 	}

@@ -7,19 +7,19 @@ import (
 )
 
 func TestThreadCountFollowsTheUsage(t *testing.T) {
-	count := 4
+	count := 8
 	policy := &threadPolicy{maxCount: count, twoThreadCores: 1.1, setCount: func(next int) int { count = next; return 0 }}
 	for _, step := range []struct {
 		cores    float64
 		expected int
-	}{{1.2, 4}, {1, 4}, {0.8, 2}, {1, 2}, {0.22, 2}, {0.19, 1}, {0.22, 1}, {0.26, 2}, {2, 4}, {0.01, 1}} {
+	}{{1.2, 4}, {1, 4}, {0.8, 2}, {1, 2}, {0.22, 2}, {0.19, 1}, {0.22, 1}, {0.26, 2}, {2, 4}, {2.1, 8}, {1.7, 8}, {0.01, 1}} {
 		if policy.recordUsage(step.cores) {
 			policy.applyCount()
 		}
 		require.Equal(t, step.expected, count, "at %g cores", step.cores)
 	}
 	policy.restoreMaxCount()
-	require.Equal(t, 4, count)
+	require.Equal(t, 8, count)
 }
 
 func TestFixedThreadCountNeverChanges(t *testing.T) {

@@ -32,7 +32,8 @@ const (
 	// terminalsPerLoop terminals make 5,000 payments/s, which take a fraction of a core even if all of them are overdue.
 	terminalsPerLoop = 500
 	// maxQueuedResponses bounds the responses that wait for a verifier. A loop blocks beyond it, which shows as lag.
-	maxQueuedResponses = 4096
+	maxQueuedResponses  = 4096
+	typicalPaymentBytes = 512
 )
 
 var errNoAnswer = errors.New("no gateway answered in time")
@@ -185,7 +186,7 @@ func (s *loopSale) sendRequest(request failover.Request) {
 	}
 	sent := &loopRequest{Request: request, sale: s}
 	sent.exchange = &multiplex.Exchange{
-		Method: http.MethodPost, Host: strings.TrimPrefix(gatewayURL, "http://"), ContentType: "application/json", Body: s.signed.AppendJSON(nil),
+		Method: http.MethodPost, Host: strings.TrimPrefix(gatewayURL, "http://"), ContentType: "application/json", Body: s.signed.AppendJSON(make([]byte, 0, typicalPaymentBytes)),
 		Path:  "/v1/payments?" + request.FormatQuery() + failover.FormatProofQuery(request.Attestors, time.Now()),
 		OnEnd: func() { l.responses <- sent },
 	}
@@ -224,9 +225,12 @@ func (e statusError) Error() string {
 }
 
 func (r *loopRequest) verifyOutcome() {
-	var response payment.Response
-	if r.err = json.Unmarshal(r.exchange.Content, &response); r.err != nil {
-		return
+	response, isParsed := payment.ParseFinalResponse(r.exchange.Content)
+	if !isParsed {
+		response = payment.Response{}
+		if r.err = json.Unmarshal(r.exchange.Content, &response); r.err != nil {
+			return
+		}
 	}
 	outcome := payment.Outcome{ID: r.sale.id, Status: response.Status, Epoch: response.Epoch}
 	proof, err := batchcert.DecodeProof(response.Attestations)
