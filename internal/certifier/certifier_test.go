@@ -160,10 +160,32 @@ func TestGatewayReplacesFaultyAggregators(t *testing.T) {
 			}
 			require.Equal(t, 1, n.countRounds(n.addBatch(3)[0]))
 			for _, asked := range n.askedAggregators {
-				require.NotContains(t, faulty, asked, "%d %s", faultyCount, name)
+				isUnverified := name == "forging" && faultyCount == provenFanout && !n.certifiers[testGateway].hasForged[asked]
+				require.True(t, isUnverified || !slices.Contains(faulty, asked), "%d %s", faultyCount, name)
 			}
 		}
 	}
+}
+
+func TestRankingFindsTheFastestAggregatorsAndKeepsThemAfterALoss(t *testing.T) {
+	aggregators := []protocol.ValidatorIndex{50, 40, 70, 10, 60, 30, 80, 20} // The index is the delay.
+	ranked, askedCount := newRanking(len(aggregators), 0), 0
+	runRequest := func(lost protocol.ValidatorIndex) []protocol.ValidatorIndex {
+		asked := slices.Sorted(slices.Values(ranked.chooseAggregators(aggregators, func(protocol.ValidatorIndex) bool { return false })))
+		ranked.recordAnswers(aggregators, asked, slices.DeleteFunc(slices.Clone(asked), func(aggregator protocol.ValidatorIndex) bool { return aggregator == lost }))
+		askedCount += len(asked)
+		return asked
+	}
+	const requestCount = 6 * probeInterval
+	for range requestCount {
+		runRequest(0)
+	}
+	require.Equal(t, provenFanout*requestCount+1+6, askedCount)
+	require.Equal(t, []protocol.ValidatorIndex{10, 20}, runRequest(10))
+	require.Len(t, runRequest(0), provenFanout+1)
+	require.Equal(t, []protocol.ValidatorIndex{10, 20}, runRequest(10))
+	runRequest(10)
+	require.NotContains(t, runRequest(0), protocol.ValidatorIndex(10))
 }
 
 func TestRetryFetchesOnlyLostSignaturesAndThenEnds(t *testing.T) {

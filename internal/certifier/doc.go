@@ -17,8 +17,8 @@
 //
 // # Gateways
 //
-// A gateway asks when it first sees an entry, and then serves all terminals of that batch from the answer. It asks two
-// aggregators that have answered its last request, or else three, and replaces those that do not answer (ranking.go).
+// A gateway asks when it first sees an entry, and then serves all terminals of that batch from the answer. It asks the two
+// aggregators that were the first to answer its last request, and a third one now and then or after a failure (ranking.go).
 // Its timeouts count rounds from its own outcome, so they grow when the network slows. After the first it asks other
 // aggregators for the missing signatures, and after the second it uses attestations (fetcher.go).
 package certifier

@@ -23,6 +23,8 @@ type fetch struct {
 	isRetryDue      bool
 	// asked is empty between the ranking of the aggregators and the next request.
 	asked []askedAggregator
+	// answered lists those of asked that have sent a full answer, in that order.
+	answered []protocol.ValidatorIndex
 	// completedTick is that of the first completion since asked was empty, or 0.
 	completedTick int
 	isListed      bool // in Certifier.fetches
@@ -30,13 +32,32 @@ type fetch struct {
 
 type askedAggregator struct {
 	validator protocol.ValidatorIndex
-	// missingCount is the number of signatures that it must still send to keep its rank.
+	// missingCount is the number of members that a full answer needs beyond those in received.
 	missingCount int
+	received     positionSet
 	unverified   tally
 }
 
 func (f *fetch) findAsked(validator protocol.ValidatorIndex) int {
 	return slices.IndexFunc(f.asked, func(asked askedAggregator) bool { return asked.validator == validator })
+}
+
+func (f *fetch) listAsked() []protocol.ValidatorIndex {
+	validators := make([]protocol.ValidatorIndex, len(f.asked))
+	for offset := range f.asked {
+		validators[offset] = f.asked[offset].validator
+	}
+	return validators
+}
+
+// countSigner records that source has sent the signature of the member at position.
+func (f *fetch) countSigner(source *askedAggregator, position uint8) {
+	if !source.received.hasPosition(position) {
+		source.received.addPosition(position)
+		if source.missingCount--; source.missingCount == 0 {
+			f.answered = append(f.answered, source.validator)
+		}
+	}
 }
 
 // isUseful reports whether a statement is a member's first, or covers an awaited entry that its present one excludes.
@@ -81,10 +102,11 @@ func (c *Certifier) Tick() {
 	c.fetches = slices.DeleteFunc(c.fetches, func(current *fetch) bool {
 		state := current.batch.lane
 		if current.completedTick > 0 && c.tickCount-current.completedTick >= retryRounds {
-			for _, asked := range current.asked {
-				c.rankings[state.lane].recordResult(slices.Index(state.aggregators, asked.validator), asked.validator, asked.missingCount <= 0 && !c.hasForged[asked.validator])
+			answered := slices.DeleteFunc(current.answered, func(aggregator protocol.ValidatorIndex) bool { return c.hasForged[aggregator] })
+			if len(answered) > 0 {
+				c.rankings[state.lane].recordAnswers(state.aggregators, current.listAsked(), answered)
 			}
-			if current.completedTick = 0; len(current.awaited) == 0 {
+			if current.answered, current.completedTick = nil, 0; len(current.awaited) == 0 {
 				current.asked = nil
 			}
 		}
@@ -99,15 +121,12 @@ func (c *Certifier) addAggregators(current *fetch) {
 		return c.hasForged[aggregator] || current.findAsked(aggregator) >= 0
 	}
 	for _, aggregator := range c.rankings[state.lane].chooseAggregators(state.aggregators, isExcluded) {
-		current.asked = append(current.asked, askedAggregator{validator: aggregator, missingCount: max(1, (c.rule.Threshold-len(current.statements))/2)})
+		current.asked = append(current.asked, askedAggregator{validator: aggregator, missingCount: c.rule.Threshold - len(current.statements)})
 	}
 }
 
 func (c *Certifier) sendRequest(current *fetch, indexes []uint16) {
-	recipients := make([]protocol.ValidatorIndex, len(current.asked))
-	for offset, asked := range current.asked {
-		recipients[offset] = asked.validator
-	}
+	recipients := current.listAsked()
 	for chunk := range slices.Chunk(indexes, maxRequestIndexes) {
 		sent := request{indexes: chunk}
 		for offset := range current.statements {
@@ -131,12 +150,11 @@ func (c *Certifier) handleAnswer(from protocol.ValidatorIndex, state *laneState,
 	current := c.fetches[offset]
 	source := &current.asked[current.findAsked(from)]
 	for _, group := range groups {
-		if source.missingCount -= len(group.Signatures); len(current.awaited) == 0 {
-			continue
-		}
 		digest := subject.ComputeDigest(c.config.Members.NetworkID, group.Excluded)
 		for _, signature := range group.Signatures {
-			source.unverified.addStatement(signedStatement{Signature: signature, excluded: group.Excluded, digest: digest})
+			if current.countSigner(source, signature.Position); len(current.awaited) > 0 {
+				source.unverified.addStatement(signedStatement{Signature: signature, excluded: group.Excluded, digest: digest})
+			}
 		}
 	}
 	awaitedCount := len(current.awaited)

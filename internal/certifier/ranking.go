@@ -6,56 +6,70 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 )
 
-// A gateway asks provenFanout aggregators, so that one can fail or lose a datagram. It asks one more unless they have
-// answered before, because both of two are faulty for 4% of the gateways.
-const provenFanout = 2
+const (
+	// A gateway asks provenFanout aggregators, so that one can fail or lose a datagram. It asks one more unless they are
+	// proven, because both of two are faulty for 4% of the gateways.
+	provenFanout = 2
+	// It also asks one more for one batch in probeInterval, which replaces an aggregator that is far away or slow.
+	probeInterval = 16
+)
 
-// ranking is a gateway's order of the slots of one lane. Slots with a proven aggregator precede the others.
-type ranking []rankedSlot
+// ranking is a gateway's order of the slots of one lane, best first.
+type ranking struct {
+	slots       []rankedSlot
+	choiceCount int
+}
 
 type rankedSlot struct {
 	slot int
-	// provenAggregator has answered the latest request to this slot, if isProven is set.
+	// provenAggregator was among the first to answer the latest request to this slot in full, if isProven is set.
 	provenAggregator protocol.ValidatorIndex
 	isProven         bool
 }
 
 // newRanking returns an order that spreads the gateways over the slots and over their pairs.
 func newRanking(slotCount int, self protocol.ValidatorIndex) ranking {
-	ranked := make(ranking, slotCount)
-	for rank := range ranked {
-		ranked[rank].slot = (int(self) + rank) % slotCount
+	slots := make([]rankedSlot, slotCount)
+	for rank := range slots {
+		slots[rank].slot = (int(self) + rank) % slotCount
 	}
-	others := ranked[1:]
+	others := slots[1:]
 	shift := int(self) / slotCount % len(others)
 	copy(others, slices.Concat(others[shift:], others[:shift]))
-	return ranked
+	return ranking{slots: slots}
 }
 
 // chooseAggregators returns the best aggregators for which isExcluded is false.
-func (r ranking) chooseAggregators(aggregators []protocol.ValidatorIndex, isExcluded func(protocol.ValidatorIndex) bool) (chosen []protocol.ValidatorIndex) {
-	provenCount := 0
-	for _, ranked := range r {
-		if aggregator := aggregators[ranked.slot]; !isExcluded(aggregator) && provenCount < provenFanout && len(chosen) <= provenFanout {
-			if chosen = append(chosen, aggregator); ranked.isProven && ranked.provenAggregator == aggregator {
-				provenCount++
-			}
+func (r *ranking) chooseAggregators(aggregators []protocol.ValidatorIndex, isExcluded func(protocol.ValidatorIndex) bool) (chosen []protocol.ValidatorIndex) {
+	r.choiceCount++
+	isConfident := r.choiceCount%probeInterval > 0
+	for _, ranked := range r.slots {
+		if len(chosen) > provenFanout || len(chosen) == provenFanout && isConfident {
+			break
+		}
+		if aggregator := aggregators[ranked.slot]; !isExcluded(aggregator) {
+			chosen, isConfident = append(chosen, aggregator), isConfident && ranked.isProven && ranked.provenAggregator == aggregator
 		}
 	}
 	return chosen
 }
 
-// recordResult moves the slot of an aggregator behind the proven ones if it has answered, and otherwise to the last rank.
-func (r ranking) recordResult(slot int, aggregator protocol.ValidatorIndex, hasAnswered bool) {
-	rank := slices.IndexFunc(r, func(ranked rankedSlot) bool { return ranked.slot == slot })
-	updated := rankedSlot{slot: slot, provenAggregator: aggregator, isProven: hasAnswered}
-	if hasAnswered && r[rank].isProven {
-		r[rank] = updated
-		return
+// recordAnswers gives the first ranks to the aggregators that were the first to answer in full, and the last ones to the
+// others of asked. A proven one that nobody replaces only loses its proof, because it can have lost a datagram.
+func (r *ranking) recordAnswers(aggregators, asked, answered []protocol.ValidatorIndex) {
+	winners := answered[:min(len(answered), provenFanout)]
+	var first, others, last []rankedSlot
+	for _, ranked := range r.slots {
+		switch aggregator := aggregators[ranked.slot]; {
+		case slices.Contains(winners, aggregator):
+			first = append(first, rankedSlot{slot: ranked.slot, provenAggregator: aggregator, isProven: true})
+		case !slices.Contains(asked, aggregator):
+			others = append(others, ranked)
+		case ranked.isProven && len(winners) < provenFanout:
+			others = append(others, rankedSlot{slot: ranked.slot})
+		default:
+			last = append(last, rankedSlot{slot: ranked.slot})
+		}
 	}
-	others, newRank := slices.Delete(r, rank, rank+1), len(r)-1
-	if firstUnproven := slices.IndexFunc(others, func(ranked rankedSlot) bool { return !ranked.isProven }); hasAnswered && firstUnproven >= 0 {
-		newRank = firstUnproven
-	}
-	copy(r, slices.Insert(others, newRank, updated))
+	r.slots = slices.Concat(first, others, last)
 }
