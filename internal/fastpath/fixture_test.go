@@ -8,6 +8,7 @@ import (
 	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/broadcast"
+	"voltra.dev/voltra/internal/certifier"
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/gateway"
@@ -44,7 +45,8 @@ func newFixture(t *testing.T) *fixture {
 		Voter: f.Voter, Leases: snow.NewLeases(f.Now, snow.LeaseConfig{Parameters: &f.Members.Parameters, Keyring: f.Keyrings[0], Actions: &f.Actions}, 0),
 		Batcher: payments, VoidBatcher: batcher.NewVoidBatcher(payments, nil),
 		Gateway: gateway.New(gateway.Config{
-			Members: f.Members, Actions: &f.Actions, Ledger: f.Ledger, Voter: f.Voter, Tracker: f.Tracker, Watcher: f.Watcher, Activity: activity,
+			Certifier: certifier.New(certifier.Config{Members: f.Members}, 0),
+			Members:   f.Members, Actions: &f.Actions, Ledger: f.Ledger, Voter: f.Voter, Tracker: f.Tracker, Watcher: f.Watcher, Activity: activity,
 		}, nil),
 		Attestor: attestation.NewAttestor(attestation.Config{Members: f.Members, Actions: &f.Actions, Watcher: f.Watcher}),
 	}, Env{
