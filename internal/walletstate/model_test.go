@@ -1,6 +1,7 @@
 package walletstate
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
@@ -65,6 +66,7 @@ type model struct {
 	// mayCancel holds the payments whose cancellation the payer has permitted, by Sign or by Cancel.
 	mayCancel   map[payment.Payment]bool
 	isConfirmed map[payment.Reference]bool
+	trace       *json.Encoder // or nil
 }
 
 func chooseElement[T any](random *rand.Rand, elements ...T) T {
@@ -91,6 +93,7 @@ func (m *model) openFile(device *modelDevice, keepsSigned bool) {
 	}
 	device.machine = New(Config{Network: network, Key: payerKey, Retention: 31 * 24 * time.Hour, KeepSigned: keepsSigned, TrustsGateways: device.trustsGateways}, content)
 	device.tasks, device.heldTasks, device.calls = nil, nil, nil
+	m.traceOpen(device, content)
 	m.t.Logf("device %d: open, KeepSigned %v, %+v", slices.Index(m.devices, device), keepsSigned, content.Counters)
 }
 
@@ -112,6 +115,7 @@ func (m *model) applyEvent(device *modelDevice, event Event) Actions {
 	previous, running := device.machine.counters, maps.Clone(device.machine.tasks)
 	pending := device.machine.ListPending()
 	actions := device.machine.Step(m.now, event)
+	m.traceStep(device, m.now, event, &actions)
 	counters := device.machine.counters
 	if testing.Verbose() {
 		m.t.Logf("%v device %d: %T%.150s: %+v, ledger %d, reply %v/%d", m.now.Sub(startTime), slices.Index(m.devices, device), event, fmt.Sprint(event), counters, len(m.spends), actions.Reply.IsDone, actions.Reply.Failure)
@@ -437,9 +441,11 @@ func (m *model) acceptForgedFinal(device *modelDevice) {
 	m.advanceTime(device)
 }
 
-func runModel(t *testing.T, selected modelCase, seed uint64) {
+func runModel(t *testing.T, selected modelCase, seed uint64) { runTracedModel(t, selected, seed, nil) }
+
+func runTracedModel(t *testing.T, selected modelCase, seed uint64, trace *json.Encoder) {
 	m := &model{
-		ledgerModel: ledgerModel{now: startTime, settlements: map[payment.RequestID]payment.Payment{}}, modelCase: selected, t: t,
+		ledgerModel: ledgerModel{now: startTime, settlements: map[payment.RequestID]payment.Payment{}}, modelCase: selected, t: t, trace: trace,
 		random: rand.New(rand.NewPCG(seed, 0)), mayCancel: map[payment.Payment]bool{}, isConfirmed: map[payment.Reference]bool{},
 	}
 	for range selected.deviceCount {

@@ -28,6 +28,7 @@ import { type CancelAuthority, formatAuthorizedVoid } from "./void.js";
 import { type PartialPaymentList, SaleWait, type WaitHistory, type WatchOptions } from "./wait.js";
 import { Collector } from "./wait_collector.js";
 import { ClaimVerifier, type ReceivedPayment, SLICE_MILLIS, SaleReader } from "./wait_request.js";
+import { Wallet, type WalletOptions } from "./wallet/wallet.js";
 
 export interface ClientOptions {
   network: Network;
@@ -65,6 +66,11 @@ export class Client {
     checkSale(signed, sale);
     const paymentId = await computePaymentId(this.#context.network.id, signed);
     return new Submission(this.#context, signed, paymentId, sale, options).awaitResult();
+  }
+
+  /** Returns the wallet of options.key, which stores its payments in options.storage. It sends no request. */
+  openWallet(options: WalletOptions): Promise<Wallet> {
+    return Wallet.open(this.#context, options);
   }
 
   /**

@@ -60,6 +60,15 @@ export class NoPaymentError extends Error {
   }
 }
 
+/** The wallet has disclosed no payment in this call. code is such as "confirmation_required" or "earlier_payment_pending". */
+export class WalletDeclinedError extends Error {
+  override readonly name = "WalletDeclinedError";
+
+  constructor(readonly code: string, detail: string, cause?: unknown) {
+    super(`no payment was signed: ${detail}`, { cause });
+  }
+}
+
 /** A receipt does not prove its payment. */
 export class InvalidReceiptError extends Error {
   override readonly name = "InvalidReceiptError";

@@ -6,13 +6,13 @@ import { DeclinedError, OutcomeUnknownError, RefusedError, RepeatError, TrustExp
 import { type JsonResponse, NotAGatewayError, checkTimeout, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import type { Network } from "./network.js";
 import { type Sale, type SignedPayment, computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
-import type { NetworkCheck } from "./query.js";
+import { type NetworkCheck, QUERY_HEDGE_DELAY_MILLIS } from "./query.js";
 import type { Ranking } from "./ranking.js";
 import { type Receipt, verifyInclusion } from "./receipt.js";
 import { type SaleStart, checkStart, findClaimedRepeat, findRepeat } from "./sale_start.js";
 import { type LinkMeter, ProofLease } from "./slow_link.js";
 import type { Updater } from "./updates.js";
-import { formatUnpayableVoid } from "./void.js";
+import { ZERO_SIGNATURE, formatUnpayableVoid } from "./void.js";
 
 /** A gateway's unproven report about a pending payment. The payment can still become final. */
 export type Notice = { paymentId: string } & ({ kind: "declined"; code: string } | { kind: "contested" });
@@ -60,6 +60,21 @@ export interface SubmissionContext {
   attestors: Attestors;
 }
 
+/** An answer without an outcome. */
+export type GatewayClaim = "unreachable" | "forgotten" | "pending";
+
+/** What a wallet adds to a submission. */
+export interface SubmissionHooks {
+  /** Makes it an observation, which sends no signature, and so can neither charge nor cancel the payment. */
+  observedSubject?: "payment" | "void";
+  /** The caller accepts the answer "pending", so only the attestations of a reported outcome get the whole wait. */
+  isWaitShort?: boolean;
+  /** It follows the decline "expired". */
+  expiryVoidBody?: string;
+  /** Gets each answer without an outcome. claim is absent if that is an error. */
+  onClaim?(gateway: string, claim?: GatewayClaim): void;
+}
+
 type Outcome = Claim & { reason: string; gateway: string } & Pick<Result, "paidAtMillis" | "firstPaymentId">;
 
 export const DEFAULT_TIMEOUT_MILLIS = 10_000;
@@ -85,8 +100,8 @@ export function classifyException(error: unknown): Answer<never> {
 /** Drives one payment to a verified outcome. */
 export class Submission {
   readonly #decliners = new Set<string>();
-  /** The gateways that get an unpayable void instead of the payment. */
-  readonly #voidRecipients = new Set<string>();
+  /** The gateways that get a void instead of the payment, with its body. */
+  readonly #voidRecipients = new Map<string, string>();
   readonly #startMillis = Date.now();
   readonly #proofs: ProofLease;
   #declineCode = "";
@@ -95,6 +110,7 @@ export class Submission {
   #isBehindGap = false;
   #isDeclineReported = false;
   #hasEnded = false;
+  #isOutcomeReported = false;
   #lastGateway = "";
   #postCount = 0;
   #signatureCheck: Promise<boolean> | undefined;
@@ -106,12 +122,21 @@ export class Submission {
     private readonly sale: Sale,
     private readonly options: SubmitOptions,
     private readonly cancellationBody?: string,
+    private readonly hooks: SubmissionHooks = {},
   ) {
     this.#proofs = new ProofLease(context.link);
   }
 
   /** Throws a RefusedError, a RepeatError or an OutcomeUnknownError unless the sale is paid. */
-  async awaitResult(timeoutMillis = this.options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS): Promise<Result> {
+  async awaitResult(timeoutMillis?: number): Promise<Result> {
+    return this.buildResult(await this.awaitVerdict(timeoutMillis));
+  }
+
+  get isDeclined(): boolean {
+    return this.#declineCode !== "";
+  }
+
+  async awaitVerdict(timeoutMillis = this.options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS): Promise<Verdict<Outcome | "invalid_signature">> {
     const { paymentId, context: { ranking }, options: { signal, onNotice } } = this;
     checkTimeout(timeoutMillis);
     checkStart(this.options.start, this.cancellationBody ? undefined : this.sale);
@@ -119,7 +144,7 @@ export class Submission {
     if (watch) void this.#pollNotices(watch.signal);
     const verdict = await new Attempt({ ranking, payer: this.signed.payer, paymentId, timeoutMillis, signal, sendRequest: this.#sendRequest.bind(this) }).awaitVerdict();
     watch?.abort();
-    return this.buildResult(verdict);
+    return verdict;
   }
 
   /** Ends the submission as awaitResult does. */
@@ -190,21 +215,26 @@ export class Submission {
   }
 
   async #sendRequest(gateway: string, maxWaitMillis: number, signal: AbortSignal, restartTimeout: () => void, isLowPriority = false): Promise<Answer<Outcome | "invalid_signature">> {
-    const voidBody = this.cancellationBody ?? (this.#voidRecipients.has(gateway) ? formatUnpayableVoid(this.signed) : undefined);
+    const voidBody = this.cancellationBody ?? this.#voidRecipients.get(gateway);
     this.#lastGateway = gateway;
     try {
-      const response = await this.#postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout, isLowPriority);
+      const limitMillis = this.hooks.isWaitShort && !this.#isOutcomeReported ? Math.min(maxWaitMillis, QUERY_HEDGE_DELAY_MILLIS) : maxWaitMillis;
+      const response = await this.#postBody(gateway, voidBody, limitMillis, signal, restartTimeout, isLowPriority);
       if ("kind" in response) return response;
+      this.hooks.onClaim?.(gateway, response.isFromGateway || response.status === 429 ? undefined : "unreachable");
+      if (this.hooks.observedSubject) return classifyStatus(response);
       const { status, body } = response;
       const code = sanitizeCode(body.code);
       if (code === "invalid_signature") return await this.#explainInvalidSignature(gateway, signal);
       if (!code || (status !== 422 && status !== 400)) return classifyStatus(response);
       this.#recordDecline(response, gateway, code);
-      if (voidBody || !UNPAYABLE_CODES.includes(code)) return { kind: "failed", detail: `HTTP ${status} ${code}` };
-      // If the payment is funded after all, an honest gateway treats this void as its submission.
-      this.#voidRecipients.add(gateway);
+      // If the payment is funded after all, an honest gateway treats an unpayable void as its submission.
+      const nextBody = UNPAYABLE_CODES.includes(code) ? formatUnpayableVoid(this.signed) : code === "expired" ? this.hooks.expiryVoidBody : undefined;
+      if (voidBody || !nextBody) return { kind: "failed", detail: `HTTP ${status} ${code}` };
+      this.#voidRecipients.set(gateway, nextBody);
       return await this.#sendRequest(gateway, maxWaitMillis, signal, restartTimeout);
     } catch (error) {
+      if (!signal.aborted) this.hooks.onClaim?.(gateway, "unreachable");
       return classifyException(error);
     }
   }
@@ -215,8 +245,10 @@ export class Submission {
    */
   async #postBody(gateway: string, voidBody: string | undefined, maxWaitMillis: number, signal: AbortSignal, restartTimeout: () => void, isLowPriority: boolean): Promise<Answer<Outcome> | JsonResponse> {
     const { link, attestors } = this.context;
+    const subject = this.hooks.observedSubject;
+    const [route, body] = subject ? [`outcomes?subject=${subject}&`, formatPayment({ ...this.signed, signature: ZERO_SIGNATURE })] : [voidBody ? "voids?" : "payments?", voidBody ?? formatPayment(this.signed)];
     const postOnce = (parameters: string, asksForProof: boolean, onSlowStart: () => void) => attestors.requestOutcomes(gateway, asksForProof, signal, (suffix) =>
-      link.fetchJson(gateway, `/v1/${voidBody ? "voids" : "payments"}?${parameters}${isLowPriority ? "&priority=low" : ""}${suffix}`, signal, voidBody ?? formatPayment(this.signed), onSlowStart));
+      link.fetchJson(gateway, `/v1/${route}${parameters}${isLowPriority ? "&priority=low" : ""}${suffix}`, signal, body, onSlowStart));
     const classifyResponse = (response: OutcomeResponse) => (response.status === 200 || response.status === 202 ? this.verifyClaim(response, gateway, signal) : response);
     for (const reportWaitMillis of this.#postCount++ > 0 ? [0, maxWaitMillis] : []) {
       if (link.allowsConcurrentProofs() || this.#hasEnded) break;
@@ -266,11 +298,13 @@ export class Submission {
     const { status, epoch = 0, attestations = "" } = body;
     if (status === "pending") {
       this.#recordNotices(body);
+      this.hooks.onClaim?.(gateway, body.forgotten === true ? "forgotten" : "pending");
       return { kind: "pending", detail: "the payment is pending" };
     }
     if (body.payment_id !== paymentId || (status !== "final" && status !== "refused" && status !== "duplicate") || typeof epoch !== "number" || !Number.isSafeInteger(epoch) || typeof attestations !== "string") {
       return { kind: "failed", detail: "the response is malformed" };
     }
+    this.#isOutcomeReported = true;
     const value: Outcome = { paymentId, status, epoch, reason: sanitizeCode(body.reason), gateway };
     const { start } = this.options;
     const paidAtMillis = findClaimedRepeat(body.age_ms, start?.beganAtMillis ?? (status === "duplicate" ? Infinity : this.#startMillis));
@@ -289,6 +323,7 @@ export class Submission {
     const { network, updater } = this.context;
     const isFinal = claim.status === "final";
     const provenId = isFinal ? this.paymentId : await computeRivalId(network.id, this.signed, { ...(rival as object) });
+    if (!isFinal && provenId === this.paymentId) throw new RangeError("the rival is the observed void itself");
     const body = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => updater.fetchCertified(claim.gateway, `/v1/payments/${provenId}/receipt`, lookupSignal));
     const receipt = body as unknown as Receipt;
     await verifyInclusion(network, provenId, receipt, this.sale.lastEpoch);

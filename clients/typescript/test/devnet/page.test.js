@@ -598,6 +598,24 @@ test("one coin spent at two shops is final at one and refused at the other", asy
   assert.deepEqual(states.sort(), ["final", "refused"]);
 });
 
+test("a wallet in the browser locks its storage, and remembers a purchase after a reload", async () => {
+  const request = { payee: (await Key.deriveTestWallet(0)).address, reference: createReference(), expiresAt: 0 };
+  const sendPayment = () => tab.evaluate(async ([fields, walletIndex]) => {
+    const { Client, Key, Network, openBrowserStorage } = await import("/generated/src/index.js");
+    const sdk = new Client({ network: new Network(await (await fetch("genesis.json")).json()), gateways: [0, 1].map((index) => `${location.origin}/validators/${index}`) });
+    const wallet = await sdk.openWallet({ key: await Key.deriveTestWallet(walletIndex), storage: await openBrowserStorage("customer") });
+    const isLocked = await openBrowserStorage("customer").then(() => false, () => true);
+    const { paymentId, isRepeat } = await wallet.sendPayment({ ...fields, amount: 350n }, { timeoutMillis: 30_000 });
+    await wallet.close();
+    return { paymentId, isRepeat, isLocked };
+  }, [request, walletIndex]);
+  const [tab, walletIndex] = [await openPage(), nextWalletIndex++];
+  const first = await sendPayment();
+  await tab.reload();
+  assert.deepEqual([first.isRepeat, await sendPayment()], [false, { paymentId: first.paymentId, isRepeat: true, isLocked: true }]);
+  await tab.context().close();
+});
+
 test("the charts follow background payments", async () => {
   await page.check("#background-payments");
   await page.waitForRequest((request) => /"sequence":"5",.*"amount":"1"/.test(request.postData()));

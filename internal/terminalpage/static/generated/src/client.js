@@ -21,6 +21,7 @@ import { formatAuthorizedVoid } from "./void.js";
 import { SaleWait } from "./wait.js";
 import { Collector } from "./wait_collector.js";
 import { ClaimVerifier, SLICE_MILLIS, SaleReader } from "./wait_request.js";
+import { Wallet } from "./wallet/wallet.js";
 export class Client {
     #context;
     #waitHistory = { collector: new Collector(), proofQueues: new Map() };
@@ -40,6 +41,9 @@ export class Client {
         checkSale(signed, sale);
         const paymentId = await computePaymentId(this.#context.network.id, signed);
         return new Submission(this.#context, signed, paymentId, sale, options).awaitResult();
+    }
+    openWallet(options) {
+        return Wallet.open(this.#context, options);
     }
     submitBatch(entries, options = {}) {
         return submitBatch(this.#context, entries, options);

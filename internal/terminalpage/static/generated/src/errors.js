@@ -50,6 +50,14 @@ export class NoPaymentError extends Error {
         this.unmatched = unmatched;
     }
 }
+export class WalletDeclinedError extends Error {
+    code;
+    name = "WalletDeclinedError";
+    constructor(code, detail, cause) {
+        super(`no payment was signed: ${detail}`, { cause });
+        this.code = code;
+    }
+}
 export class InvalidReceiptError extends Error {
     name = "InvalidReceiptError";
 }

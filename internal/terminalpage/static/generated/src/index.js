@@ -1,6 +1,6 @@
 export { decodeAddress, encodeAddress } from "./address.js";
 export { Client } from "./client.js";
-export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError, RefusedError, RepeatError, SaleMismatchError, TrustExpiredError } from "./errors.js";
+export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError, RefusedError, RepeatError, SaleMismatchError, TrustExpiredError, WalletDeclinedError } from "./errors.js";
 export { FareReader, VoucherRejectedError } from "./fare_reader.js";
 export { Network } from "./network.js";
 export { Key, computePaymentId, createReference, encodePayment, formatPayment, parsePayment, } from "./payment.js";
@@ -12,3 +12,4 @@ export { formatRequest, parseRequest } from "./request.js";
 export { formatAmount, parseAmount } from "./values.js";
 export { createSecret, deriveReference } from "./void.js";
 export { computeReserveAddress, parseVoucher, signEndorsement, signVoucher } from "./voucher.js";
+export { openBrowserStorage } from "./wallet/storage.js";

@@ -8,6 +8,7 @@ const DOMAIN = encodeText("voltra/payment/1");
 const RANGED_DOMAIN = encodeText("voltra/payment/2");
 const REQUEST_DOMAIN = encodeText("voltra/request/1");
 export const VOID_DOMAIN = encodeText("voltra/void/1");
+export const ZERO_REFERENCE = "0".repeat(32);
 const PKCS8_PREFIX = decodeHex("302e020100300506032b657004220420", 16, "prefix");
 const FIELD_NAMES = ["payer", "payee", "amount", "expires_at", "reference", "signature"];
 function encodeRequestFields(payment, minAmount = 1n) {
@@ -23,7 +24,7 @@ function encodeSpend(networkId, spend, minAmount) {
 export function encodePayment(networkId, payment) {
     return encodeSpend(networkId, payment, 1n);
 }
-async function computeRequestKey(payment, { lastEpoch }) {
+export async function computeRequestKey(payment, { lastEpoch }) {
     const epochBytes = encodeUint64(BigInt(lastEpoch));
     const digest = await computeHash(REQUEST_DOMAIN, [TRANSFER_KIND], decodeAddress(payment.payer), encodeRequestFields(payment), epochBytes);
     return encodeHex(concatenateBytes(digest.subarray(0, 16), epochBytes));
@@ -145,6 +146,10 @@ export class Key {
             const keys = await Promise.all(replaces.map((replaced) => computeRequestKey(replaced, replaced.ranged)));
             payment.ranged = { lastEpoch, nonce: crypto.getRandomValues(new Uint16Array(1))[0], replaces: keys.join("") };
         }
+        return this.signFields(networkId, payment);
+    }
+    async signFields(networkId, fields) {
+        const payment = { ...fields, payer: this.address };
         return { ...payment, signature: await this.#signHash(encodePayment(networkId, payment)), ...(this.signer && { signer: this.signer }) };
     }
     async signVoid(paymentId) {

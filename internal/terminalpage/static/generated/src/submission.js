@@ -2,10 +2,11 @@ import { Attempt } from "./attempt.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError, RepeatError, TrustExpiredError } from "./errors.js";
 import { NotAGatewayError, checkTimeout, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
+import { QUERY_HEDGE_DELAY_MILLIS } from "./query.js";
 import { verifyInclusion } from "./receipt.js";
 import { checkStart, findClaimedRepeat, findRepeat } from "./sale_start.js";
 import { ProofLease } from "./slow_link.js";
-import { formatUnpayableVoid } from "./void.js";
+import { ZERO_SIGNATURE, formatUnpayableVoid } from "./void.js";
 export const DEFAULT_TIMEOUT_MILLIS = 10_000;
 const UNPAYABLE_CODES = ["insufficient_funds", "deposit_too_small", "amount_too_large"];
 const GAP_CODE = "earlier_payment_pending";
@@ -28,8 +29,9 @@ export class Submission {
     sale;
     options;
     cancellationBody;
+    hooks;
     #decliners = new Set();
-    #voidRecipients = new Set();
+    #voidRecipients = new Map();
     #startMillis = Date.now();
     #proofs;
     #declineCode = "";
@@ -38,19 +40,27 @@ export class Submission {
     #isBehindGap = false;
     #isDeclineReported = false;
     #hasEnded = false;
+    #isOutcomeReported = false;
     #lastGateway = "";
     #postCount = 0;
     #signatureCheck;
-    constructor(context, signed, paymentId, sale, options, cancellationBody) {
+    constructor(context, signed, paymentId, sale, options, cancellationBody, hooks = {}) {
         this.context = context;
         this.signed = signed;
         this.paymentId = paymentId;
         this.sale = sale;
         this.options = options;
         this.cancellationBody = cancellationBody;
+        this.hooks = hooks;
         this.#proofs = new ProofLease(context.link);
     }
-    async awaitResult(timeoutMillis = this.options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS) {
+    async awaitResult(timeoutMillis) {
+        return this.buildResult(await this.awaitVerdict(timeoutMillis));
+    }
+    get isDeclined() {
+        return this.#declineCode !== "";
+    }
+    async awaitVerdict(timeoutMillis = this.options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS) {
         const { paymentId, context: { ranking }, options: { signal, onNotice } } = this;
         checkTimeout(timeoutMillis);
         checkStart(this.options.start, this.cancellationBody ? undefined : this.sale);
@@ -59,7 +69,7 @@ export class Submission {
             void this.#pollNotices(watch.signal);
         const verdict = await new Attempt({ ranking, payer: this.signed.payer, paymentId, timeoutMillis, signal, sendRequest: this.#sendRequest.bind(this) }).awaitVerdict();
         watch?.abort();
-        return this.buildResult(verdict);
+        return verdict;
     }
     async buildResult(verdict) {
         const { paymentId, context: { ranking, trustGateways }, options: { signal } } = this;
@@ -125,12 +135,16 @@ export class Submission {
         }
     }
     async #sendRequest(gateway, maxWaitMillis, signal, restartTimeout, isLowPriority = false) {
-        const voidBody = this.cancellationBody ?? (this.#voidRecipients.has(gateway) ? formatUnpayableVoid(this.signed) : undefined);
+        const voidBody = this.cancellationBody ?? this.#voidRecipients.get(gateway);
         this.#lastGateway = gateway;
         try {
-            const response = await this.#postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout, isLowPriority);
+            const limitMillis = this.hooks.isWaitShort && !this.#isOutcomeReported ? Math.min(maxWaitMillis, QUERY_HEDGE_DELAY_MILLIS) : maxWaitMillis;
+            const response = await this.#postBody(gateway, voidBody, limitMillis, signal, restartTimeout, isLowPriority);
             if ("kind" in response)
                 return response;
+            this.hooks.onClaim?.(gateway, response.isFromGateway || response.status === 429 ? undefined : "unreachable");
+            if (this.hooks.observedSubject)
+                return classifyStatus(response);
             const { status, body } = response;
             const code = sanitizeCode(body.code);
             if (code === "invalid_signature")
@@ -138,18 +152,23 @@ export class Submission {
             if (!code || (status !== 422 && status !== 400))
                 return classifyStatus(response);
             this.#recordDecline(response, gateway, code);
-            if (voidBody || !UNPAYABLE_CODES.includes(code))
+            const nextBody = UNPAYABLE_CODES.includes(code) ? formatUnpayableVoid(this.signed) : code === "expired" ? this.hooks.expiryVoidBody : undefined;
+            if (voidBody || !nextBody)
                 return { kind: "failed", detail: `HTTP ${status} ${code}` };
-            this.#voidRecipients.add(gateway);
+            this.#voidRecipients.set(gateway, nextBody);
             return await this.#sendRequest(gateway, maxWaitMillis, signal, restartTimeout);
         }
         catch (error) {
+            if (!signal.aborted)
+                this.hooks.onClaim?.(gateway, "unreachable");
             return classifyException(error);
         }
     }
     async #postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout, isLowPriority) {
         const { link, attestors } = this.context;
-        const postOnce = (parameters, asksForProof, onSlowStart) => attestors.requestOutcomes(gateway, asksForProof, signal, (suffix) => link.fetchJson(gateway, `/v1/${voidBody ? "voids" : "payments"}?${parameters}${isLowPriority ? "&priority=low" : ""}${suffix}`, signal, voidBody ?? formatPayment(this.signed), onSlowStart));
+        const subject = this.hooks.observedSubject;
+        const [route, body] = subject ? [`outcomes?subject=${subject}&`, formatPayment({ ...this.signed, signature: ZERO_SIGNATURE })] : [voidBody ? "voids?" : "payments?", voidBody ?? formatPayment(this.signed)];
+        const postOnce = (parameters, asksForProof, onSlowStart) => attestors.requestOutcomes(gateway, asksForProof, signal, (suffix) => link.fetchJson(gateway, `/v1/${route}${parameters}${isLowPriority ? "&priority=low" : ""}${suffix}`, signal, body, onSlowStart));
         const classifyResponse = (response) => (response.status === 200 || response.status === 202 ? this.verifyClaim(response, gateway, signal) : response);
         for (const reportWaitMillis of this.#postCount++ > 0 ? [0, maxWaitMillis] : []) {
             if (link.allowsConcurrentProofs() || this.#hasEnded)
@@ -198,11 +217,13 @@ export class Submission {
         const { status, epoch = 0, attestations = "" } = body;
         if (status === "pending") {
             this.#recordNotices(body);
+            this.hooks.onClaim?.(gateway, body.forgotten === true ? "forgotten" : "pending");
             return { kind: "pending", detail: "the payment is pending" };
         }
         if (body.payment_id !== paymentId || (status !== "final" && status !== "refused" && status !== "duplicate") || typeof epoch !== "number" || !Number.isSafeInteger(epoch) || typeof attestations !== "string") {
             return { kind: "failed", detail: "the response is malformed" };
         }
+        this.#isOutcomeReported = true;
         const value = { paymentId, status, epoch, reason: sanitizeCode(body.reason), gateway };
         const { start } = this.options;
         const paidAtMillis = findClaimedRepeat(body.age_ms, start?.beganAtMillis ?? (status === "duplicate" ? Infinity : this.#startMillis));
@@ -222,6 +243,8 @@ export class Submission {
         const { network, updater } = this.context;
         const isFinal = claim.status === "final";
         const provenId = isFinal ? this.paymentId : await computeRivalId(network.id, this.signed, { ...rival });
+        if (!isFinal && provenId === this.paymentId)
+            throw new RangeError("the rival is the observed void itself");
         const body = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => updater.fetchCertified(claim.gateway, `/v1/payments/${provenId}/receipt`, lookupSignal));
         const receipt = body;
         await verifyInclusion(network, provenId, receipt, this.sale.lastEpoch);

@@ -1,0 +1,91 @@
+// Dispatches the events of a wallet. It does no I/O other than signing, and reads no clock.
+import { type Actions, type Reply, type WalletEvent, failCall } from "./events.js";
+import { Purchase } from "./purchase.js";
+import { isExpired } from "./record.js";
+import { CERTIFICATION_TIMEOUT_MILLIS, type Entry, WalletState } from "./state.js";
+import { applyAccountProof, applyAccountRead, applyTaskEnd, discardEntry, fillGaps, proveAssumedCoins, proveClosed, startBackgroundTask, startCallTask } from "./tasks.js";
+
+type AdvanceCall = (isInterrupted: boolean) => Reply | Promise<Reply>;
+
+export class Machine extends WalletState {
+  readonly #calls = new Map<number, AdvanceCall>();
+
+  /** The caller must await one step before it starts the next. */
+  async applyEvent(nowMillis: number, event: WalletEvent): Promise<Actions> {
+    [this.nowMillis, this.actions] = [nowMillis, { writes: [], tasks: [], reply: {} }];
+    await this.#dispatchEvent(event);
+    this.writeChangedCounters();
+    return this.actions;
+  }
+
+  async #dispatchEvent(event: WalletEvent): Promise<void> {
+    switch (event.type) {
+      case "purchase": {
+        const purchase = new Purchase(this, event);
+        return this.#startCall(event.call, (isInterrupted) => purchase.advanceCall(isInterrupted));
+      }
+      case "resume":
+        for (const pending of this.listPending()) startCallTask(this, event.call, pending);
+        return this.#resolveCoins(event.call);
+      case "cancel":
+        if (!this.#requirePending(event.ids)) return;
+        for (const pending of this.listPending().filter(({ record }) => event.ids.includes(record.paymentId))) {
+          this.storeRecord(pending, { isCancelledByPayer: true });
+          startCallTask(this, event.call, pending);
+        }
+        return this.#resolveCoins(event.call);
+      case "discard": {
+        if (!this.#requirePending([event.id])) return;
+        const pending = this.listPending().find(({ record }) => record.paymentId === event.id)!;
+        proveClosed(this, pending, CERTIFICATION_TIMEOUT_MILLIS);
+        return this.#startCall(event.call, (isInterrupted) => this.#advanceDiscard(pending, isInterrupted));
+      }
+      case "idleWait": return this.#startIdleWait(event.call);
+      case "poll": return this.#pollCall(event.call, event.isInterrupted);
+      case "paymentTaskEnded": return applyTaskEnd(this, event);
+      case "accountReadEnded": return applyAccountRead(this, event);
+      case "accountProofEnded": return applyAccountProof(this, event);
+      case "writeFailed": this.hasWriteFailed = true;
+    }
+  }
+
+  #requirePending(ids: string[]): boolean {
+    const pendingIds = new Set(this.listPending().map(({ record }) => record.paymentId));
+    const paymentId = ids.find((id) => !pendingIds.has(id));
+    if (paymentId !== undefined) this.actions.reply = failCall("notPending", { paymentId });
+    return paymentId === undefined;
+  }
+
+  async #startCall(call: number, advanceCall: AdvanceCall): Promise<void> {
+    this.#calls.set(call, advanceCall);
+    if (!this.actions.tasks.some((task) => "call" in task && task.call === call)) await this.#pollCall(call, false);
+  }
+
+  async #pollCall(call: number, isInterrupted: boolean): Promise<void> {
+    this.actions.reply = await this.#calls.get(call)!(isInterrupted);
+    if (this.actions.reply.isDone) this.#calls.delete(call);
+  }
+
+  /** Starts the tasks that a later payment can depend on, and that neither charge nor cancel a sale. */
+  async #resolveCoins(call: number): Promise<void> {
+    for (const open of this.unresolved) if (open.taskCount === 0 && (open.record.isVoidUnknown || open.record.isFiller)) startBackgroundTask(this, open);
+    proveAssumedCoins(this);
+    await fillGaps(this);
+    return this.#startIdleWait(call);
+  }
+
+  #startIdleWait(call: number): Promise<void> {
+    return this.#startCall(call, (isInterrupted) => (!isInterrupted && (this.findWait(() => true) ?? (this.account.isProving && this.awaitTask()))) || { isDone: true });
+  }
+
+  #advanceDiscard(entry: Entry, isInterrupted: boolean): Reply {
+    const { record } = entry;
+    if (record.state === "discarded") return { isDone: true };
+    if (!entry.isPending) return failCall("notPending", { paymentId: record.paymentId });
+    if (this.isClosed(entry) || (record.isPremature && isExpired(this.nowMillis, entry.expiresAt))) {
+      discardEntry(this, entry);
+      return { isDone: true };
+    }
+    return this.account.isProving && !isInterrupted ? this.awaitTask() : failCall("stillPayable", { record });
+  }
+}

@@ -1,0 +1,140 @@
+// Runs the wallet's tasks on the network. client/wallet_tasks.go, wallet_account.go and observation.go do the same.
+import { queryCertifiedAccount } from "../account.js";
+import { CheckpointReader, POLL_INTERVAL_MILLIS } from "../checkpoint.js";
+import { OutcomeUnknownError, RefusedError } from "../errors.js";
+import { fetchJson, getBody, runWithTimeout, waitMillis } from "../http.js";
+import { type Key, ZERO_REFERENCE, computePaymentId, computeRequestKey, computeSpendId, type SignedPayment } from "../payment.js";
+import { type GatewayClaim, type Result, Submission, type SubmissionContext, type SubmissionHooks } from "../submission.js";
+import { parseUint64 } from "../values.js";
+import { formatAuthorizedVoid } from "../void.js";
+import { type AccountProof, type AccountRead, NO_READ, type PaymentTask, type PaymentTaskEnded, type ProofTask } from "./events.js";
+
+/** The time after which every gateway reflects a final payment. */
+const MAX_ACCOUNT_AGE_MILLIS = 1000;
+/** The time that the remaining gateways get after two have claimed to have forgotten an outcome. */
+const ARCHIVE_TIMEOUT_MILLIS = 1500;
+const MAX_QUERY_GATEWAY_COUNT = 16;
+
+/** What submitPayment has returned or thrown for one payment. */
+export type Settlement = { payment: SignedPayment } & ({ result: Result; error?: undefined } | { result?: undefined; error: RefusedError | OutcomeUnknownError });
+
+export interface TaskResult {
+  settlement: Settlement;
+  ended: PaymentTaskEnded;
+}
+
+export function describeUnknown(task: PaymentTask, error: OutcomeUnknownError): TaskResult {
+  return {
+    settlement: { payment: task.signed, error },
+    ended: { type: "paymentTaskEnded", task: task.id, status: "pending", isVerified: false, epoch: 0, reason: "", paidAtMillis: 0, isForgotten: false, isDeclined: false },
+  };
+}
+
+export class WalletRequests {
+  constructor(private readonly context: SubmissionContext, private readonly key: Key) {}
+
+  /** How many gateways must make a claim before the wallet stops asking. */
+  get #confirmingCount(): number {
+    return this.context.trustGateways ? 1 : Math.min(2, this.context.ranking.gateways.length);
+  }
+
+  createReader(timeoutMillis: number, signal: AbortSignal): CheckpointReader {
+    return new CheckpointReader(this.context.roots, this.context.ranking.gateways, timeoutMillis, signal);
+  }
+
+  /** Repeats the query if the account seems unfunded, because its first deposit can be that recent. */
+  async readAccount(signal: AbortSignal): Promise<AccountRead> {
+    for (const lastStartMillis = performance.now() + MAX_ACCOUNT_AGE_MILLIS; ; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
+      const [isLast, read] = [performance.now() >= lastStartMillis, await this.#collectAccountClaims(signal)];
+      if (!read.isUnfunded || isLast) return read;
+    }
+  }
+
+  /** Returns once two gateways agree. Otherwise it returns the highest claim, so that a low one hides nothing. */
+  #collectAccountClaims(outerSignal: AbortSignal): Promise<AccountRead> {
+    const [read, claimCounts, gateways] = [{ ...NO_READ }, new Map<string, number>(), this.context.ranking.gateways.slice(0, MAX_QUERY_GATEWAY_COUNT)];
+    let wrongNetworkCount = 0;
+    return runWithTimeout(Infinity, outerSignal, (signal) => new Promise((resolve) => {
+      const askGateway = async (gateway: string, rank: number) => {
+        if (rank > this.#confirmingCount) await waitMillis(POLL_INTERVAL_MILLIS * (rank - this.#confirmingCount), signal);
+        const request = fetchJson(`${gateway}/v1/accounts/${this.key.address}`, signal);
+        const [response, mismatch] = await Promise.all([request, this.context.networkCheck.findMismatch(gateway, signal, request)]);
+        if (mismatch) return void wrongNetworkCount++;
+        read.isConnected ||= response.isFromGateway || response.status === 429;
+        const body = getBody(response);
+        const nextSequence = Number(parseUint64(body.next_sequence, "next_sequence"));
+        const isUnfunded = nextSequence === 0 && parseUint64(body.balance, "balance") === 0n;
+        const claim = `${nextSequence} ${isUnfunded}`;
+        claimCounts.set(claim, (claimCounts.get(claim) ?? 0) + 1);
+        if (claimCounts.get(claim)! >= this.#confirmingCount) return resolve({ ...read, hasClaim: true, nextSequence, isAgreed: true, isUnfunded });
+        [read.hasClaim, read.nextSequence] = [true, Math.max(read.nextSequence, nextSequence)];
+        void waitMillis(MAX_ACCOUNT_AGE_MILLIS / 2, signal).then(() => resolve({ ...read }));
+      };
+      void Promise.allSettled(gateways.map(askGateway)).then(() => resolve({ ...read, isWrongNetwork: wrongNetworkCount === gateways.length }));
+    }));
+  }
+
+  /** Returns the newest verified account once it has reached both minimums, or when signal aborts. */
+  async proveAccount({ minSequence, minCheckpoint, timeoutMillis }: ProofTask, signal: AbortSignal): Promise<AccountProof> {
+    let proven = { nextSequence: 0, checkpoint: 0, isCurrent: false };
+    for (; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
+      const account = await queryCertifiedAccount(this.createReader(timeoutMillis, signal), this.key.address, proven.checkpoint + 1).catch(() => undefined);
+      if (!account?.isVerified) continue;
+      proven = { nextSequence: Number(account.nextSequence), checkpoint: account.checkpoint!.number, isCurrent: account.hasCurrentCheckpoint === true };
+      if (proven.nextSequence >= minSequence && proven.checkpoint >= minCheckpoint) break;
+    }
+    return proven;
+  }
+
+  /** It never rejects. */
+  async runPaymentTask(task: PaymentTask, signal: AbortSignal): Promise<TaskResult> {
+    const { kind, signed } = task;
+    const paymentId = await computePaymentId(this.context.network.id, signed);
+    if (task.graceMillis > 0) {
+      const observed = await runWithTimeout(task.graceMillis, signal, (graceSignal) => this.#awaitOutcome(task, paymentId, ["unreachable", "forgotten"], graceSignal, { observedSubject: "payment" }));
+      if (observed.ended.status !== "pending" || kind === "observe" || observed.isExhausted) return observed;
+    }
+    let voidBody: string | undefined;
+    try {
+      if (kind === "cancel" || (kind === "submit" && task.isExpired)) voidBody = await formatAuthorizedVoid(signed, paymentId, this.key);
+    } catch (error) {
+      return describeUnknown(task, new OutcomeUnknownError(paymentId, `its void is not signed: ${error}`));
+    }
+    const endsAt: GatewayClaim[] = task.call === 0 && kind !== "submit" ? ["forgotten", "unreachable"] : ["forgotten"];
+    if (kind === "observe") return this.#awaitOutcome(task, paymentId, [...endsAt, "pending"], signal, { observedSubject: "payment" });
+    if (kind === "observeVoid") return this.#awaitOutcome(task, await this.#computeVoidId(signed), endsAt, signal, { observedSubject: "void" });
+    return this.#awaitOutcome(task, paymentId, endsAt, signal, { expiryVoidBody: voidBody }, kind === "cancel" ? voidBody : undefined);
+  }
+
+  async #computeVoidId(signed: SignedPayment): Promise<string> {
+    const { payer, sequence, expiresAt, ranged } = signed;
+    const reference = ranged ? (await computeRequestKey(signed, ranged)).slice(0, ZERO_REFERENCE.length) : ZERO_REFERENCE;
+    return computeSpendId(this.context.network.id, { payer, sequence, payee: payer, amount: 0n, reference, expiresAt, ranged: ranged && { ...ranged, nonce: 0, replaces: "" } });
+  }
+
+  /** Ends before signal aborts if the claims of endsAt make an outcome unlikely. */
+  #awaitOutcome(task: PaymentTask, id: string, endsAt: GatewayClaim[], outerSignal: AbortSignal, hooks: SubmissionHooks, cancellationBody?: string): Promise<TaskResult & { isExhausted: boolean }> {
+    const [claims, exhaustion, { signed }] = [new Map<string, GatewayClaim | undefined>(), new AbortController(), task];
+    const countClaims = (selected: GatewayClaim[]) => [...claims.values()].filter((claim) => claim && selected.includes(claim)).length;
+    return runWithTimeout(Infinity, outerSignal, async (signal) => {
+      const onClaim = (gateway: string, claim?: GatewayClaim) => {
+        claims.set(gateway, claim);
+        const isPendingConfirmed = endsAt.includes("pending") && countClaims(["pending"]) >= this.#confirmingCount;
+        if (isPendingConfirmed || countClaims(endsAt) >= Math.min(this.context.ranking.gateways.length, MAX_QUERY_GATEWAY_COUNT)) exhaustion.abort();
+        if (endsAt.includes("unreachable") && countClaims(["forgotten"]) >= this.#confirmingCount) void waitMillis(ARCHIVE_TIMEOUT_MILLIS, signal).then(() => exhaustion.abort());
+      };
+      const options = { signal: AbortSignal.any([signal, exhaustion.signal]), timeoutMillis: Infinity };
+      const submission = new Submission(this.context, signed, id, signed, options, cancellationBody, { ...hooks, isWaitShort: endsAt.includes("pending"), onClaim });
+      const verdict = await submission.awaitVerdict();
+      const settlement: Settlement = await submission.buildResult(verdict).then((result) => ({ payment: signed, result }), (error) => ({ payment: signed, error }));
+      const { ended } = describeUnknown(task, settlement.error as OutcomeUnknownError);
+      if (verdict.kind === "verified" && verdict.value !== "invalid_signature") {
+        const { status, epoch, reason, paidAtMillis = Date.now() } = verdict.value;
+        Object.assign(ended, { status, epoch, reason, isVerified: !this.context.trustGateways, paidAtMillis: status === "refused" ? 0 : paidAtMillis });
+      } else {
+        [ended.isForgotten, ended.isDeclined] = [countClaims(["forgotten"]) > 0 && countClaims(["pending"]) === 0, submission.isDeclined];
+      }
+      return { settlement, ended, isExhausted: exhaustion.signal.aborted };
+    });
+  }
+}

@@ -1,0 +1,130 @@
+// Runs the wallet against a real devnet. It needs Go.
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { Client, Key, Network, RefusedError, createReference } from "../../dist/index.js";
+import { compactRecords, parseLines } from "../../dist/wallet/storage.js";
+import { readManifest } from "./manifest.js";
+
+const directory = mkdtempSync(join(tmpdir(), "voltra-wallet-"));
+const options = { timeoutMillis: 60_000 };
+const OPENING_BALANCE_INDEX = 99;
+let devnet, network, client, offlineClient, shop, openingBalance;
+let nextWalletIndex = 1;
+
+function createStorage(lines = []) {
+  return { lines, readLines: async () => lines, appendLines: async (added) => void lines.push(...added), replaceLines: async (kept) => void lines.splice(0, Infinity, ...kept), close() {} };
+}
+
+async function createRequest(amount, isRanged) {
+  const request = { payee: shop.address, amount, reference: createReference(), expiresAt: Math.floor(Date.now() / 1000) + 120 };
+  return isRanged ? { ...request, lastEpoch: await client.computeLastEpoch(100, options) } : request;
+}
+
+const createKey = () => Key.deriveTestWallet(nextWalletIndex++);
+const fetchDebit = async (key) => openingBalance - (await client.getAccount(key.address, options.timeoutMillis)).balance;
+
+before(async () => {
+  const executable = join(directory, "voltra");
+  execFileSync("go", ["build", "-o", executable, "./cmd/voltra"], { cwd: fileURLToPath(new URL("../../../..", import.meta.url)) });
+  devnet = spawn(executable, ["devnet", "--json", "--dir", join(directory, "devnet")], { stdio: ["ignore", "pipe", "inherit"] });
+  const manifest = await readManifest(devnet.stdout);
+  network = new Network(JSON.parse(readFileSync(manifest.genesis_path, "utf8")));
+  client = new Client({ network, gateways: manifest.validators.slice(0, 3).map(({ api_url }) => api_url) });
+  offlineClient = new Client({ network, gateways: [`${manifest.validators[0].api_url}/absent`] });
+  shop = await Key.deriveTestWallet(0);
+  openingBalance = (await client.getAccount((await Key.deriveTestWallet(OPENING_BALANCE_INDEX)).address, options.timeoutMillis)).balance;
+});
+
+after(async () => {
+  if (devnet?.kill("SIGTERM")) await once(devnet, "exit");
+  rmSync(directory, { recursive: true });
+});
+
+test("concurrent purchases of both kinds are paid once, also after a restart and a compaction", async (context) => {
+  const [key, storage] = [await createKey(), createStorage()];
+  const template = await createRequest(1n, true);
+  const requests = Array.from({ length: 100 }, (_, index) => ({ ...template, reference: createReference(), lastEpoch: index % 2 ? template.lastEpoch : undefined }));
+  let wallet = await client.openWallet({ key, storage });
+  const startMillis = performance.now();
+  const results = await Promise.all(requests.map((request) => wallet.sendPayment(request, options)));
+  context.diagnostic(`100 purchases took ${Math.round(performance.now() - startMillis)} ms`);
+  assert.ok(results.every(({ status, isVerified }) => status === "final" && isVerified));
+  await wallet.close();
+  await assert.rejects(wallet.sendPayment(requests[0]), /closed/);
+
+  wallet = await offlineClient.openWallet({ key, storage });
+  const repeats = await Promise.all(requests.map((request) => wallet.sendPayment(request, options)));
+  assert.deepEqual(repeats.map(({ paymentId, isRepeatVerified }) => [paymentId, isRepeatVerified]), results.map(({ paymentId }) => [paymentId, true]));
+  await wallet.close();
+  assert.equal(await fetchDebit(key), 100n);
+  const { records } = parseLines(storage.lines, storage.lines[0]);
+  assert.deepEqual([template.expiresAt, template.expiresAt + 1].map((cutoff) => compactRecords(records, cutoff).filter(({ state }) => state === "final").length), [100, 0]);
+  await assert.rejects(client.openWallet({ key: shop, storage }), /expected/);
+});
+
+test("a second device pays a ranged request once, and asks before an exact one", async () => {
+  const [key, request] = [await createKey(), await createRequest(350n, true)];
+  const first = await client.openWallet({ key, storage: createStorage() });
+  await first.sendPayment(request, options);
+  let isUnpaid = false;
+  const second = await client.openWallet({ key, storage: createStorage(), confirmUnpaid: () => isUnpaid });
+  const repeat = await second.sendPayment(request, options);
+  assert.deepEqual([repeat.status, repeat.isRepeatVerified], ["duplicate", true]);
+  const exact = await createRequest(200n, false);
+  await assert.rejects(second.sendPayment(exact, options), { code: "confirmation_required" });
+  isUnpaid = true;
+  await second.sendPayment(exact, options);
+  await Promise.all([first.close(), second.close()]);
+  assert.equal(await fetchDebit(key), 550n);
+});
+
+for (const isRanged of [false, true]) {
+  test(`a purchase ends an abandoned sale and follows an unfunded one, ${isRanged ? "with" : "without"} lastEpoch`, async () => {
+    const [key, storage] = [await createKey(), createStorage()];
+    const wallet = await client.openWallet({ key, storage });
+    const abandoned = await createRequest(8000n, isRanged);
+    const signed = await wallet.signPayment(abandoned, options);
+    await wallet.sendPayment(await createRequest(100n, isRanged), options);
+    await assert.rejects(client.submitPayment(signed, abandoned, options), RefusedError);
+    await assert.rejects(wallet.sendPayment(await createRequest(openingBalance, isRanged), options), { code: "insufficient_funds" });
+    const sale = await createRequest(20n, isRanged);
+    await client.submitPayment(await wallet.signPayment(sale, options), sale, options);
+    await wallet.sendPayment(await createRequest(3n, isRanged), options);
+    await wallet.waitUntilIdle(options);
+    await wallet.close();
+    assert.equal(await fetchDebit(key), 123n);
+    const records = compactRecords(parseLines(storage.lines, storage.lines[0]).records, 0);
+    assert.deepEqual(records.map(({ state, isVoidUnknown }) => isVoidUnknown || state), ["refused", "final", "refused", "final", "final"]);
+  });
+}
+
+test("a payment with an unknown outcome is resumed or cancelled after a restart", async () => {
+  const [key, storage] = [await createKey(), createStorage()];
+  let wallet = await offlineClient.openWallet({ key, storage });
+  for (const amount of [10n, 200n]) await assert.rejects(wallet.sendPayment(await createRequest(amount, true), { timeoutMillis: 4000 }), { name: "OutcomeUnknownError" });
+  await wallet.close();
+  wallet = await client.openWallet({ key, storage });
+  const [cancelled] = await wallet.cancelPayments([wallet.listPending()[1].paymentId], options);
+  assert.ok(cancelled.error instanceof RefusedError);
+  assert.deepEqual((await wallet.resumePayments(options)).map(({ result }) => result.status), ["final"]);
+  await wallet.close();
+  assert.equal(await fetchDebit(key), 10n);
+});
+
+test("no payment leaves the wallet after a failed write or signer", async () => {
+  const [key, storage] = [await createKey(), createStorage()];
+  const failing = await client.openWallet({ key: Key.wrapSigner({ address: key.address, signMessage: () => Promise.reject(new Error("the HSM is locked")) }), storage });
+  await assert.rejects(failing.sendPayment(await createRequest(1n, true), options), { code: "signer_failed" });
+  await failing.close();
+  const wallet = await client.openWallet({ key, storage: { ...storage, appendLines: () => Promise.reject(new Error("the disk is full")) } });
+  await assert.rejects(wallet.sendPayment(await createRequest(1n, true), options), { name: "OutcomeUnknownError", message: /disk is full/ });
+  await assert.rejects(wallet.signPayment(await createRequest(1n, true), options), { code: "storage_failed" });
+  await wallet.close();
+  assert.equal(await fetchDebit(key), 0n);
+});

@@ -1,0 +1,178 @@
+import { failCall } from "./events.js";
+import { Preparation } from "./preparation.js";
+import { getStatus, isExpired } from "./record.js";
+import { CERTIFICATION_TIMEOUT_MILLIS, DEFAULT_LIFETIME_MILLIS } from "./state.js";
+import { proveClosed, startBackgroundTask, startCallTask, startTask } from "./tasks.js";
+export const MAX_PENDING_COUNT = 1 << 14;
+export class Purchase {
+    m;
+    start;
+    #preparation;
+    #replaceable;
+    #submitted;
+    #awaited;
+    #isNew = false;
+    #isRepeat = false;
+    #hasRepeatedStages = false;
+    constructor(m, start) {
+        this.m = m;
+        this.start = start;
+        this.#preparation = new Preparation(m, start);
+        const [sale, { pipeline }] = [m.sales.get(this.#preparation.saleKey), m];
+        if (sale && (sale.record.state === "refused" || isExpired(m.nowMillis, sale.expiresAt)))
+            this.#replaceable = sale;
+        pipeline.isOpen &&= pipeline.inFlight.size + pipeline.waitingCalls.size > 0;
+    }
+    #canReplace(sale) {
+        const [{ request, isHandOver }, { signed }] = [this.start, sale.record];
+        const isSettledByLedger = sale.isRanged && sale.lastEpoch === request.lastEpoch && ["payee", "amount", "reference", "expiresAt"].every((name) => signed[name] === request[name]);
+        return sale.record.state === "refused" && !sale.record.isCancelledByPayer && !isSettledByLedger && (isHandOver || this.#replaceable === sale);
+    }
+    async advanceCall(isInterrupted) {
+        const [{ m, start: { call, isHandOver } }, preparation] = [this, this.#preparation];
+        const wasWaiting = m.pipeline.waitingCalls.delete(call);
+        if (this.#awaited) {
+            const reply = this.#awaitOutcome(this.#submitted, isInterrupted);
+            if (reply)
+                return reply;
+            [this.#awaited, preparation.stage, this.#replaceable, this.#isNew] = [undefined, "start", this.#submitted, false];
+        }
+        let sale = m.sales.get(preparation.saleKey);
+        if (sale && this.#canReplace(sale) && (m.acceptsOutcome(sale) || sale === this.#submitted))
+            sale = undefined;
+        if (isInterrupted)
+            return sale && !isHandOver ? { isDone: true, record: sale.record, isRepeat: true } : failCall(wasWaiting ? "earlierUnknown" : "interrupted");
+        if (sale && !sale.isPending)
+            return this.#repeatOutcome(sale);
+        if (m.hasWriteFailed && !sale)
+            return failCall("write");
+        if (sale !== preparation.existing)
+            [preparation.stage, preparation.existing] = ["start", sale];
+        if (sale && !isHandOver)
+            m.storeFlag(sale, "isSuperseded", false);
+        const reply = await preparation.advanceStages();
+        if (reply || !sale)
+            return reply ?? this.#signNewPayment();
+        if (isHandOver && !preparation.isUsableByShop(sale))
+            return failCall("outcomeUnknown", { record: sale.record });
+        if (preparation.lacksCheckpoint)
+            return failCall("distantLastEpoch", { record: sale.record });
+        if (isHandOver) {
+            m.storeRecord(sale, { handedOverAtMillis: m.nowMillis, isSuspended: false, isSuperseded: false });
+            return { isDone: true, record: sale.record };
+        }
+        [this.#awaited, this.#submitted, this.#isRepeat] = ["outcome", sale, sale.callTaskCount > 0];
+        startCallTask(m, call, sale);
+        return {};
+    }
+    #repeatOutcome(sale) {
+        const { record } = sale;
+        if (getStatus(record) !== "pending" && this.m.acceptsOutcome(sale))
+            return { isDone: true, record, isRepeat: true };
+        const kind = record.state === "final" && !this.start.isHandOver && !record.isCancelledByPayer ? "submit" : "observe";
+        [this.#awaited, this.#submitted, this.#isRepeat] = ["outcome", sale, kind !== "submit"];
+        startTask(this.m, sale, kind, { call: this.start.call });
+        return {};
+    }
+    #awaitOutcome(submitted, isInterrupted) {
+        const [{ m }, { record }] = [this, submitted];
+        const done = { isDone: true, record, isRepeat: this.#isRepeat };
+        if (isInterrupted || submitted.isPending)
+            return this.start.isHandOver && submitted.isPending ? failCall("outcomeUnknown", done) : done;
+        const wait = m.findWait((open) => open === submitted || open.record.isFiller === true);
+        if (wait)
+            return wait;
+        for (const key of record.signed.ranged?.replaces.match(/.{48}/g) ?? []) {
+            for (const open of m.unresolved)
+                if (open.taskCount === 0 && m.isAbandoned(open) && open.record.requestKey === key)
+                    startBackgroundTask(m, open, "cancel");
+        }
+        if (this.#preparation.isRequestExpired || record.isCancelledByPayer)
+            return done;
+        if (!this.#isNew || !submitted.isDisplaced || submitted.isRanged)
+            return !this.#isNew && this.#canReplace(submitted) ? undefined : done;
+        if (this.#awaited === "outcome" && record.reason === "conflict") {
+            this.#awaited = "conflict";
+            proveClosed(m, submitted, CERTIFICATION_TIMEOUT_MILLIS);
+        }
+        if (m.account.isProving)
+            return m.awaitTask();
+        return m.isClosed(submitted) && !isExpired(m.nowMillis, submitted.expiresAt) ? undefined : done;
+    }
+    #needsConfirmation() {
+        const [{ m }, refused] = [this, this.m.sales.get(this.#preparation.saleKey)];
+        const hasSkipped = m.counters.skippedAtMillis !== 0 && m.nowMillis < m.counters.skippedAtMillis + m.config.retentionMillis;
+        return this.#preparation.reliesOnWallet && (hasSkipped || (refused !== undefined && !m.acceptsOutcome(refused)));
+    }
+    #listUncancelled() {
+        const [{ m }, preparation] = [this, this.#preparation];
+        if (!preparation.isHandOver)
+            return [];
+        const [replaced, minSequence] = [preparation.listReplaceable(), preparation.chooseMinSequence()];
+        const isEnded = (open) => isExpired(m.nowMillis, open.expiresAt) || replaced.includes(open) || (!open.isRanged && open.minSequence <= minSequence);
+        return m.unattended.filter((open) => m.isAbandoned(open) && m.canSpendCoin(open) && !(preparation.isRanged && isEnded(open)) && !this.start.confirmedSubmitted.includes(open.record.paymentId));
+    }
+    async #findObstacle(sequence) {
+        const [{ m }, preparation, { pipeline, counters }] = [this, this.#preparation, this.m];
+        const { isRanged, isHandOver, reliesOnWallet } = preparation;
+        if (preparation.isRequestExpired)
+            return failCall("requestExpired");
+        if (!isRanged && m.isEmpty && !m.account.latestRead.hasClaim)
+            return failCall("sequenceUnknown");
+        if (preparation.lacksCheckpoint)
+            return failCall("distantLastEpoch");
+        if (this.#needsConfirmation())
+            return failCall("unconfirmed");
+        const hasUnexplainedSpend = counters.spentCount > counters.explainedCount;
+        const unchecked = reliesOnWallet && preparation.isOnline && hasUnexplainedSpend ? m.unattended.filter((open) => open.minSequence < counters.spentCount && open.taskCount === 0) : [];
+        const isUnanswered = (open) => (m.isClosed(open) ? !open.isForgotten : m.isKept(open) && open.isRanged && !open.record.isPremature);
+        if (!this.#hasRepeatedStages && unchecked.some((open) => isUnanswered(open) || (open.record.isPremature && !m.isStillPremature(open)))) {
+            [preparation.stage, this.#hasRepeatedStages] = ["start", true];
+            return this.advanceCall(false);
+        }
+        if (unchecked.some(isUnanswered) || (preparation.passesClaimedSpend && !preparation.hasCurrentProof))
+            return failCall("earlierUnknown");
+        const [uncancelled, reservedCount] = [this.#listUncancelled(), sequence - Math.max(counters.spentCount, counters.assumedCount)];
+        if (uncancelled.length > 0)
+            return m.findWait((open) => uncancelled.includes(open)) ?? failCall("submissionUnconfirmed", { uncancelled: uncancelled.map(({ record }) => record) });
+        if (reservedCount >= MAX_PENDING_COUNT)
+            return failCall("full");
+        if (!pipeline.isOpen && reliesOnWallet && ((reservedCount > 0 && !isHandOver) || (hasUnexplainedSpend && m.hasTaskUpTo(counters.spentCount - 1)))) {
+            if (m.tasks.size === 0)
+                return failCall("earlierUnknown");
+            pipeline.waitingCalls.add(this.start.call);
+            return m.awaitTask();
+        }
+        const yieldsToPipeline = isRanged && !isHandOver && pipeline.waitingCalls.size > 0 && pipeline.inFlight.size === 0 && preparation.earlierDeadlineMillis > m.nowMillis;
+        return yieldsToPipeline ? { waitUntilMillis: preparation.earlierDeadlineMillis } : undefined;
+    }
+    async #signNewPayment() {
+        const [{ m, start: { call, request, isHandOver, nonce } }, preparation] = [this, this.#preparation];
+        const { sequence } = m.findFreeSequence();
+        const obstacle = await this.#findObstacle(sequence);
+        if (obstacle)
+            return obstacle;
+        const [{ payee, amount, reference }, replaced] = [request, preparation.listReplaceable()];
+        const fields = {
+            payee, amount, reference, expiresAt: request.expiresAt || Math.floor((m.nowMillis + DEFAULT_LIFETIME_MILLIS) / 1000),
+            sequence: BigInt(preparation.isRanged ? preparation.chooseMinSequence() : sequence),
+            ...(preparation.isRanged && { ranged: { lastEpoch: preparation.lastEpoch, nonce, replaces: replaced.map(({ record }) => record.requestKey).join("") } }),
+        };
+        for (const abandoned of replaced)
+            m.storeFlag(abandoned, "isSuperseded", true);
+        let signed;
+        try {
+            signed = await m.signPayment(fields, { hasChosenAmount: Boolean(request.minAmount), isReusable: request.isReusable, handedOverAtMillis: isHandOver ? m.nowMillis : 0 });
+        }
+        catch (signerError) {
+            return failCall("signer", { signerError });
+        }
+        if (isHandOver)
+            return { isDone: true, record: signed.record };
+        [this.#awaited, this.#submitted, this.#isNew, this.#isRepeat] = ["outcome", signed, true, false];
+        startCallTask(m, call, signed);
+        if (!preparation.isRanged)
+            m.pipeline.inFlight.add(signed);
+        return {};
+    }
+}

@@ -1,0 +1,131 @@
+import { queryCertifiedAccount } from "../account.js";
+import { CheckpointReader, POLL_INTERVAL_MILLIS } from "../checkpoint.js";
+import { OutcomeUnknownError } from "../errors.js";
+import { fetchJson, getBody, runWithTimeout, waitMillis } from "../http.js";
+import { ZERO_REFERENCE, computePaymentId, computeRequestKey, computeSpendId } from "../payment.js";
+import { Submission } from "../submission.js";
+import { parseUint64 } from "../values.js";
+import { formatAuthorizedVoid } from "../void.js";
+import { NO_READ } from "./events.js";
+const MAX_ACCOUNT_AGE_MILLIS = 1000;
+const ARCHIVE_TIMEOUT_MILLIS = 1500;
+const MAX_QUERY_GATEWAY_COUNT = 16;
+export function describeUnknown(task, error) {
+    return {
+        settlement: { payment: task.signed, error },
+        ended: { type: "paymentTaskEnded", task: task.id, status: "pending", isVerified: false, epoch: 0, reason: "", paidAtMillis: 0, isForgotten: false, isDeclined: false },
+    };
+}
+export class WalletRequests {
+    context;
+    key;
+    constructor(context, key) {
+        this.context = context;
+        this.key = key;
+    }
+    get #confirmingCount() {
+        return this.context.trustGateways ? 1 : Math.min(2, this.context.ranking.gateways.length);
+    }
+    createReader(timeoutMillis, signal) {
+        return new CheckpointReader(this.context.roots, this.context.ranking.gateways, timeoutMillis, signal);
+    }
+    async readAccount(signal) {
+        for (const lastStartMillis = performance.now() + MAX_ACCOUNT_AGE_MILLIS;; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
+            const [isLast, read] = [performance.now() >= lastStartMillis, await this.#collectAccountClaims(signal)];
+            if (!read.isUnfunded || isLast)
+                return read;
+        }
+    }
+    #collectAccountClaims(outerSignal) {
+        const [read, claimCounts, gateways] = [{ ...NO_READ }, new Map(), this.context.ranking.gateways.slice(0, MAX_QUERY_GATEWAY_COUNT)];
+        let wrongNetworkCount = 0;
+        return runWithTimeout(Infinity, outerSignal, (signal) => new Promise((resolve) => {
+            const askGateway = async (gateway, rank) => {
+                if (rank > this.#confirmingCount)
+                    await waitMillis(POLL_INTERVAL_MILLIS * (rank - this.#confirmingCount), signal);
+                const request = fetchJson(`${gateway}/v1/accounts/${this.key.address}`, signal);
+                const [response, mismatch] = await Promise.all([request, this.context.networkCheck.findMismatch(gateway, signal, request)]);
+                if (mismatch)
+                    return void wrongNetworkCount++;
+                read.isConnected ||= response.isFromGateway || response.status === 429;
+                const body = getBody(response);
+                const nextSequence = Number(parseUint64(body.next_sequence, "next_sequence"));
+                const isUnfunded = nextSequence === 0 && parseUint64(body.balance, "balance") === 0n;
+                const claim = `${nextSequence} ${isUnfunded}`;
+                claimCounts.set(claim, (claimCounts.get(claim) ?? 0) + 1);
+                if (claimCounts.get(claim) >= this.#confirmingCount)
+                    return resolve({ ...read, hasClaim: true, nextSequence, isAgreed: true, isUnfunded });
+                [read.hasClaim, read.nextSequence] = [true, Math.max(read.nextSequence, nextSequence)];
+                void waitMillis(MAX_ACCOUNT_AGE_MILLIS / 2, signal).then(() => resolve({ ...read }));
+            };
+            void Promise.allSettled(gateways.map(askGateway)).then(() => resolve({ ...read, isWrongNetwork: wrongNetworkCount === gateways.length }));
+        }));
+    }
+    async proveAccount({ minSequence, minCheckpoint, timeoutMillis }, signal) {
+        let proven = { nextSequence: 0, checkpoint: 0, isCurrent: false };
+        for (; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
+            const account = await queryCertifiedAccount(this.createReader(timeoutMillis, signal), this.key.address, proven.checkpoint + 1).catch(() => undefined);
+            if (!account?.isVerified)
+                continue;
+            proven = { nextSequence: Number(account.nextSequence), checkpoint: account.checkpoint.number, isCurrent: account.hasCurrentCheckpoint === true };
+            if (proven.nextSequence >= minSequence && proven.checkpoint >= minCheckpoint)
+                break;
+        }
+        return proven;
+    }
+    async runPaymentTask(task, signal) {
+        const { kind, signed } = task;
+        const paymentId = await computePaymentId(this.context.network.id, signed);
+        if (task.graceMillis > 0) {
+            const observed = await runWithTimeout(task.graceMillis, signal, (graceSignal) => this.#awaitOutcome(task, paymentId, ["unreachable", "forgotten"], graceSignal, { observedSubject: "payment" }));
+            if (observed.ended.status !== "pending" || kind === "observe" || observed.isExhausted)
+                return observed;
+        }
+        let voidBody;
+        try {
+            if (kind === "cancel" || (kind === "submit" && task.isExpired))
+                voidBody = await formatAuthorizedVoid(signed, paymentId, this.key);
+        }
+        catch (error) {
+            return describeUnknown(task, new OutcomeUnknownError(paymentId, `its void is not signed: ${error}`));
+        }
+        const endsAt = task.call === 0 && kind !== "submit" ? ["forgotten", "unreachable"] : ["forgotten"];
+        if (kind === "observe")
+            return this.#awaitOutcome(task, paymentId, [...endsAt, "pending"], signal, { observedSubject: "payment" });
+        if (kind === "observeVoid")
+            return this.#awaitOutcome(task, await this.#computeVoidId(signed), endsAt, signal, { observedSubject: "void" });
+        return this.#awaitOutcome(task, paymentId, endsAt, signal, { expiryVoidBody: voidBody }, kind === "cancel" ? voidBody : undefined);
+    }
+    async #computeVoidId(signed) {
+        const { payer, sequence, expiresAt, ranged } = signed;
+        const reference = ranged ? (await computeRequestKey(signed, ranged)).slice(0, ZERO_REFERENCE.length) : ZERO_REFERENCE;
+        return computeSpendId(this.context.network.id, { payer, sequence, payee: payer, amount: 0n, reference, expiresAt, ranged: ranged && { ...ranged, nonce: 0, replaces: "" } });
+    }
+    #awaitOutcome(task, id, endsAt, outerSignal, hooks, cancellationBody) {
+        const [claims, exhaustion, { signed }] = [new Map(), new AbortController(), task];
+        const countClaims = (selected) => [...claims.values()].filter((claim) => claim && selected.includes(claim)).length;
+        return runWithTimeout(Infinity, outerSignal, async (signal) => {
+            const onClaim = (gateway, claim) => {
+                claims.set(gateway, claim);
+                const isPendingConfirmed = endsAt.includes("pending") && countClaims(["pending"]) >= this.#confirmingCount;
+                if (isPendingConfirmed || countClaims(endsAt) >= Math.min(this.context.ranking.gateways.length, MAX_QUERY_GATEWAY_COUNT))
+                    exhaustion.abort();
+                if (endsAt.includes("unreachable") && countClaims(["forgotten"]) >= this.#confirmingCount)
+                    void waitMillis(ARCHIVE_TIMEOUT_MILLIS, signal).then(() => exhaustion.abort());
+            };
+            const options = { signal: AbortSignal.any([signal, exhaustion.signal]), timeoutMillis: Infinity };
+            const submission = new Submission(this.context, signed, id, signed, options, cancellationBody, { ...hooks, isWaitShort: endsAt.includes("pending"), onClaim });
+            const verdict = await submission.awaitVerdict();
+            const settlement = await submission.buildResult(verdict).then((result) => ({ payment: signed, result }), (error) => ({ payment: signed, error }));
+            const { ended } = describeUnknown(task, settlement.error);
+            if (verdict.kind === "verified" && verdict.value !== "invalid_signature") {
+                const { status, epoch, reason, paidAtMillis = Date.now() } = verdict.value;
+                Object.assign(ended, { status, epoch, reason, isVerified: !this.context.trustGateways, paidAtMillis: status === "refused" ? 0 : paidAtMillis });
+            }
+            else {
+                [ended.isForgotten, ended.isDeclined] = [countClaims(["forgotten"]) > 0 && countClaims(["pending"]) === 0, submission.isDeclined];
+            }
+            return { settlement, ended, isExhausted: exhaustion.signal.aborted };
+        });
+    }
+}

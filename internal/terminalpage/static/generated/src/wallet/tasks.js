@@ -1,0 +1,189 @@
+import { ZERO_REFERENCE } from "../payment.js";
+import { getStatus, isBeingCancelled, isExpired, isUnresolved } from "./record.js";
+import { CERTIFICATION_TIMEOUT_MILLIS, DEFAULT_LIFETIME_MILLIS, QUERY_TIMEOUT_MILLIS } from "./state.js";
+export const HAND_OVER_GRACE_MILLIS = 1000;
+export const CANCELLATION_TIMEOUT_MILLIS = 3000;
+const RESUBMISSION_WAIT_MILLIS = 1000;
+const MAX_FILLER_COUNT = 1024;
+export function startTask(m, entry, kind, fields) {
+    const task = {
+        kind, id: ++m.lastTaskId, call: 0, timeoutMillis: 0, graceMillis: 0, isReported: false, signed: entry.record.signed,
+        isExpired: isExpired(m.nowMillis - CERTIFICATION_TIMEOUT_MILLIS, entry.expiresAt), ...fields,
+    };
+    m.tasks.set(task.id, { entry, kind, call: task.call });
+    m.actions.tasks.push(task);
+    entry.taskCount++;
+    if (task.call !== 0)
+        entry.callTaskCount++;
+    else if (kind === "cancel")
+        m.storeFlag(entry, "isSuperseded", true);
+}
+export function startCallTask(m, call, entry) {
+    m.storeFlag(entry, "isSuspended", false);
+    startTask(m, entry, isBeingCancelled(entry.record) ? "cancel" : "submit", { call });
+}
+export function startBackgroundTask(m, entry, kind = chooseBackgroundTask(m, entry)) {
+    let [timeoutMillis, waitMillis] = [QUERY_TIMEOUT_MILLIS, QUERY_TIMEOUT_MILLIS];
+    if (kind === "cancel" || (kind === "submit" && isExpired(m.nowMillis, entry.expiresAt)))
+        timeoutMillis = waitMillis = CANCELLATION_TIMEOUT_MILLIS;
+    else if (kind === "submit")
+        [timeoutMillis, waitMillis] = [0, RESUBMISSION_WAIT_MILLIS];
+    const graceMillis = getGraceMillis(m, entry);
+    entry.awaitedUntilMillis = m.nowMillis + graceMillis + waitMillis;
+    startTask(m, entry, kind, { timeoutMillis, graceMillis, isReported: entry.isPending && !entry.record.isFiller });
+}
+export function getGraceMillis(m, entry) {
+    return m.isAbandoned(entry) ? Math.max(HAND_OVER_GRACE_MILLIS - Math.abs(m.nowMillis - entry.record.handedOverAtMillis), 0) : 0;
+}
+export function chooseBackgroundTask(m, open) {
+    if (open.record.isVoidUnknown)
+        return "observeVoid";
+    return m.isAbandoned(open) ? "cancel" : m.isKept(open) ? "observe" : "submit";
+}
+export function startAccountRead(m) {
+    if (!m.account.isReading)
+        m.actions.tasks.push({ kind: "readAccount", timeoutMillis: QUERY_TIMEOUT_MILLIS });
+    m.account.isReading = true;
+}
+export function startProof(m, fields = {}) {
+    if (!m.account.isProving)
+        m.actions.tasks.push({ kind: "proveAccount", timeoutMillis: QUERY_TIMEOUT_MILLIS, minSequence: 0, minCheckpoint: 0, ...fields });
+    m.account.isProving = true;
+}
+export function proveClosed(m, open, timeoutMillis) {
+    if (!m.isClosed(open))
+        startProof(m, { timeoutMillis, minSequence: open.isRanged ? 0 : open.minSequence + 1 });
+}
+export function proveAssumedCoins(m) {
+    const { assumedCount, spentCount } = m.counters;
+    if (assumedCount > spentCount && m.unresolved.some((open) => open.minSequence > spentCount))
+        startProof(m, { minSequence: assumedCount });
+}
+export async function fillGaps(m) {
+    while (!m.hasWriteFailed) {
+        const { sequence, behindGap } = m.findFreeSequence();
+        const expiresAt = Math.max(0, ...behindGap.filter((open) => open.isPending && !open.record.isFiller && open.minSequence - sequence <= MAX_FILLER_COUNT).map((open) => open.expiresAt));
+        if (expiresAt <= m.refusedFillerExpiry || isExpired(m.nowMillis, expiresAt))
+            return;
+        const fields = { sequence: BigInt(sequence), payee: m.config.key.address, amount: 1n, reference: ZERO_REFERENCE, expiresAt };
+        const filler = await m.signPayment(fields, { isFiller: true }).catch(() => undefined);
+        if (!filler)
+            return;
+        startBackgroundTask(m, filler, "submit");
+        for (const open of m.unresolved) {
+            if (open.minSequence > sequence && open.isPending && isBeingCancelled(open.record) && open.taskCount === 0)
+                startBackgroundTask(m, open, "cancel");
+        }
+    }
+}
+export function discardEntry(m, closed) {
+    if (!m.isStillPremature(closed))
+        m.counters.explainedCount++;
+    m.storeRecord(closed, { isVoidUnknown: false, state: closed.isPending ? "discarded" : closed.record.state });
+}
+function discardForgotten(m) {
+    const isDue = (open) => open.isForgotten && open.taskCount === 0 && m.isClosed(open) && (open.isHandedOver || open.record.isFiller || open.record.isVoidUnknown);
+    for (const open of m.unresolved.filter(isDue))
+        discardEntry(m, open);
+}
+export function applyAccountRead(m, read) {
+    [m.account.isReading, m.account.latestRead] = [false, read];
+    if (read.isConnected && !read.isUnfunded && !read.isWrongNetwork)
+        m.account.readDueMillis = m.nowMillis + DEFAULT_LIFETIME_MILLIS;
+}
+export async function applyAccountProof(m, { nextSequence, checkpoint, isCurrent }) {
+    const { counters } = m;
+    m.account.isProving = false;
+    m.raiseSpentCount(nextSequence);
+    counters.provenCheckpoint = Math.max(counters.provenCheckpoint, checkpoint);
+    if (isCurrent)
+        m.account.currentProofCount++;
+    for (const open of isCurrent ? m.unresolved.filter((open) => !open.record.isPremature && open.isPrematureAt(checkpoint)) : []) {
+        m.storeFlag(open, "isPremature", true);
+        await fillGaps(m);
+    }
+    discardForgotten(m);
+    if (checkpoint > 0 && counters.assumedCount > 0) {
+        counters.assumedCount = 0;
+        await fillGaps(m);
+    }
+    if (checkpoint > 0 && checkpoint >= Math.max(counters.highestEpoch, counters.provenCheckpoint))
+        counters.explainedCount = Math.min(counters.explainedCount, counters.spentCount);
+    m.recordSkippedCoins();
+}
+export async function applyTaskEnd(m, ended) {
+    const { entry, kind, call } = m.tasks.get(ended.task);
+    m.tasks.delete(ended.task);
+    entry.taskCount--;
+    if (call !== 0)
+        entry.callTaskCount--;
+    if (ended.status === "pending") {
+        if (ended.isDeclined && entry.isPending && !entry.record.isFiller)
+            m.storeFlag(entry, "isSuspended", true);
+        handleMissingOutcome(m, entry, ended.isForgotten);
+    }
+    else {
+        await (kind === "observeVoid" ? recordVoidOutcome(m, entry, ended.status === "final") : recordOutcome(m, entry, ended));
+    }
+    m.recordSkippedCoins();
+}
+function handleMissingOutcome(m, entry, isForgotten) {
+    if (!isUnresolved(entry.record) || m.hasWriteFailed)
+        return;
+    m.pipeline.isOpen = false;
+    m.pipeline.inFlight.delete(entry);
+    entry.isForgotten = isForgotten;
+    const isAwaitedBy = (later) => later.callTaskCount > 0 && later.minSequence > Math.max(entry.minSequence, m.counters.spentCount);
+    if (isForgotten) {
+        if (!entry.isRanged || isExpired(m.nowMillis, entry.expiresAt))
+            proveClosed(m, entry, QUERY_TIMEOUT_MILLIS);
+        discardForgotten(m);
+    }
+    else if (entry.taskCount === 0 && chooseBackgroundTask(m, entry) === "submit" && (m.pipeline.waitingCalls.size > 0 || m.unresolved.some(isAwaitedBy))) {
+        startBackgroundTask(m, entry, "submit");
+    }
+}
+function recordPipelineSpend(m, spender) {
+    if (m.pipeline.inFlight.delete(spender) && !m.pipeline.isOpen)
+        m.pipeline.isOpen = !m.hasTaskUpTo(spender.minSequence);
+}
+async function recordOutcome(m, entry, { status, isVerified, epoch, reason, paidAtMillis }) {
+    const wasPending = entry.isPending;
+    if (entry.record.isVerified || (getStatus(entry.record) === status && !isVerified))
+        return;
+    m.counters.highestEpoch = Math.max(m.counters.highestEpoch, epoch);
+    if (wasPending && status === "final") {
+        m.countOwnSpend(entry.minSequence);
+        if (!entry.isRanged && !entry.isHandedOver)
+            m.account.readDueMillis = m.nowMillis + DEFAULT_LIFETIME_MILLIS;
+    }
+    m.storeRecord(entry, { state: status, isVerified, isPremature: false, epoch, reason, paidAtMillis, isVoidUnknown: wasPending && status === "refused" });
+    if (entry.record.isVoidUnknown)
+        startBackgroundTask(m, entry, "observeVoid");
+    else if (status === "final")
+        recordPipelineSpend(m, entry);
+    else
+        await fillGaps(m);
+}
+async function recordVoidOutcome(m, entry, isFinal) {
+    if (!entry.record.isVoidUnknown)
+        return;
+    m.setRecord(entry, { isVoidUnknown: false });
+    entry.isDisplaced = !isFinal;
+    if (isFinal) {
+        recordPipelineSpend(m, entry);
+        const hasSameVoid = (open) => open.minSequence === entry.minSequence && open.expiresAt === entry.expiresAt && open.record.requestKey === entry.record.requestKey;
+        if (!m.unresolved.some(hasSameVoid))
+            m.countOwnSpend(entry.minSequence);
+    }
+    else {
+        [m.account.readDueMillis, m.pipeline.isOpen] = [0, false];
+        m.pipeline.inFlight.clear();
+        if (m.pipeline.waitingCalls.size > 0 && entry.record.reason === "conflict")
+            proveClosed(m, entry, CERTIFICATION_TIMEOUT_MILLIS);
+        if (entry.record.isFiller)
+            m.refusedFillerExpiry = Math.max(m.refusedFillerExpiry, entry.expiresAt);
+    }
+    m.addWrite(entry.record);
+    await fillGaps(m);
+}
