@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"time"
+
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -18,8 +20,11 @@ const (
 	DiskStaleWithReplies
 )
 
-// resumingTag replaces the encoding of Progress.IsVoting if Progress.IsResuming is set.
-const resumingTag = 2
+const (
+	// resumingTag replaces the encoding of Progress.IsVoting if Progress.IsResuming is set. A higher tag adds Progress.StalledSeconds to it.
+	resumingTag       = 2
+	maxStalledSeconds = int(StalledNetworkTimeout / time.Second)
+)
 
 // Progress is the answer to a progress request, which holds only a nonce. The message has the fields in this order.
 // It can end after Bound.LastEpoch, and it omits a zero Logged.
@@ -28,7 +33,9 @@ type Progress struct {
 	IsVoting                            bool
 	// IsResuming means that the sender votes by the stalled path, and that no certificate has formed since. It shares a byte with IsVoting.
 	IsResuming bool
-	Disk       DiskState
+	// StalledSeconds is the time for which a sender that votes and is not resuming has had HighestNumber, up to maxStalledSeconds. It shares that byte too.
+	StalledSeconds int
+	Disk           DiskState
 	// Bound is the latest reservation of the requester that the sender can have acked.
 	Bound ReservationRank
 	// UncertainEpoch is above every reservation that the sender can have lost in a way for which it counts toward f.
@@ -40,8 +47,8 @@ type Progress struct {
 // Encode returns p as a wire.KindProgress message.
 func (p Progress) Encode() []byte {
 	message := wire.NewMessage(wire.KindProgress, p.Nonce, p.HighestNumber, p.AppliedNumber)
-	if p.IsResuming {
-		message = append(message, resumingTag)
+	if p.IsResuming || p.StalledSeconds > 0 {
+		message = wire.AppendUvarint(message, resumingTag+p.StalledSeconds)
 	} else {
 		message = wire.AppendBool(message, p.IsVoting)
 	}
@@ -57,7 +64,8 @@ func (p Progress) Encode() []byte {
 func DecodeProgress(message []byte) (Progress, error) {
 	reader := wire.NewReader(message[1:])
 	progress := Progress{Nonce: reader.ReadUvarint(), HighestNumber: reader.ReadUvarint(), AppliedNumber: reader.ReadUvarint()}
-	votingTag := reader.ReadInt(resumingTag)
+	votingTag := reader.ReadInt(resumingTag + maxStalledSeconds)
+	progress.StalledSeconds = max(0, votingTag-resumingTag)
 	progress.IsVoting, progress.IsResuming, progress.Disk = votingTag > 0, votingTag == resumingTag, DiskState(reader.ReadInt(int(DiskStaleWithReplies)))
 	if progress.Bound.LastEpoch = reader.ReadUvarint(); reader.CountRemaining() > 0 {
 		progress.Bound.StartMillis, progress.UncertainEpoch = reader.ReadUvarint(), reader.ReadUvarint()
@@ -70,11 +78,15 @@ func DecodeProgress(message []byte) (Progress, error) {
 
 // BuildProgress returns the answer to the progress request of requester with nonce.
 func (m *Machine) BuildProgress(requester protocol.ValidatorIndex, nonce uint64) Progress {
-	return Progress{
+	progress := Progress{
 		Nonce: nonce, HighestNumber: m.getHighestNumber(), AppliedNumber: m.getAppliedNumber(), IsVoting: m.isVoting(), Disk: m.getDiskState(),
 		IsResuming: m.isVoting() && m.getHighestNumber() < m.stalledEpoch,
 		Bound:      m.selectReplyBound(requester, nonce), UncertainEpoch: m.reservations.saved.uncertainEpoch, Logged: m.reservations.logged[requester],
 	}
+	if progress.IsVoting && !progress.IsResuming {
+		progress.StalledSeconds = min(max(0, int(m.env.GetTime().Sub(m.env.GetHighestCertificate().ReceivedAt)/time.Second)), maxStalledSeconds)
+	}
+	return progress
 }
 
 func (m *Machine) getDiskState() DiskState {
@@ -98,6 +110,7 @@ func (m *Machine) HandleProgress(from protocol.ValidatorIndex, message []byte) (
 		reply := progressReply{
 			number: progress.HighestNumber, appliedNumber: progress.AppliedNumber, uncertainEpoch: progress.UncertainEpoch, reserved: progress.Bound,
 			hasReply: true, isVoting: progress.IsVoting, isResuming: progress.IsResuming, disk: progress.Disk,
+			overdueAt: m.env.GetTime().Add(StalledNetworkTimeout - time.Duration(progress.StalledSeconds)*time.Second),
 		}
 		m.applyEarlierReply(from, &reply)
 		m.replies[from], m.hasNewReply = reply, true

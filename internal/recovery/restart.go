@@ -29,6 +29,8 @@ type progressReply struct {
 	reserved                              ReservationRank
 	hasReply, isVoting, isResuming        bool
 	disk                                  DiskState
+	// overdueAt is the time at which the sender will have had the certificate number for StalledNetworkTimeout.
+	overdueAt time.Time
 }
 
 func (m *Machine) tickFollower(now time.Time) {
@@ -100,7 +102,8 @@ func (m *Machine) countNormalPathReplies() int {
 func (m *Machine) isNetworkStalled(now time.Time) bool {
 	parameters := m.parameters
 	isQuorumImpossible := !m.hasVotingQuorum && m.counts.followingCount+m.counts.resumingCount+1 > parameters.ValidatorCount-parameters.Quorum
-	return m.getHighestNumber() == m.getBoundaryNumber() || isQuorumImpossible || m.isCertificateOverdue(now)
+	isOverdueAtPeers := !m.counts.overdueAt.IsZero() && !now.Before(m.counts.overdueAt)
+	return m.getHighestNumber() == m.getBoundaryNumber() || isQuorumImpossible || m.isCertificateOverdue(now) || isOverdueAtPeers
 }
 
 // queryProgress asks the validators whose answer can still change the result. Once c is known it asks

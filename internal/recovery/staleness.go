@@ -3,6 +3,7 @@ package recovery
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/protocol"
@@ -28,6 +29,8 @@ type replyCounts struct {
 	unreservedCount, uncertainCount int
 	// hasLaggingReply means that a validator must catch up before its reply counts, and can be waiting for that of this one.
 	hasLaggingReply bool
+	// overdueAt is the time at which f+1 validators, and so an honest one, will have had the highest certificate for StalledNetworkTimeout. It is zero with fewer replies.
+	overdueAt time.Time
 	// missing holds the first validators that are not among the currentCount, and reserved the first that are not unreserved.
 	missing, reserved []protocol.ValidatorIndex
 }
@@ -146,6 +149,7 @@ func (m *Machine) isCounted(reply *progressReply) bool {
 // countReplies ignores a later reservation that is below the highest certificate, because the stalled path first applies that checkpoint.
 func (m *Machine) countReplies() replyCounts {
 	var counts replyCounts
+	var overdueTimes []time.Time
 	state, backedNumber := &m.reservations, m.getHighestNumber()
 	own := ReservationRank{LastEpoch: state.startEpoch, StartMillis: state.logged[m.config.Self].StartMillis}
 	canHoldLostVotes := func(rank ReservationRank) bool { return compareRanks(rank, own) > 0 && rank.LastEpoch >= backedNumber }
@@ -177,6 +181,9 @@ func (m *Machine) countReplies() replyCounts {
 		if reply.disk == DiskStaleWithReplies {
 			counts.staleWithRepliesCount, counts.highestStaleWithReplies = counts.staleWithRepliesCount+1, max(counts.highestStaleWithReplies, reply.number)
 		}
+		if reply.number == backedNumber {
+			overdueTimes = append(overdueTimes, reply.overdueAt)
+		}
 		if reply.isResuming && reply.number == backedNumber {
 			counts.resumingCount++
 		}
@@ -185,6 +192,9 @@ func (m *Machine) countReplies() replyCounts {
 		} else {
 			counts.followingCount++
 		}
+	}
+	if slices.SortFunc(overdueTimes, time.Time.Compare); len(overdueTimes) > m.parameters.FaultyCount {
+		counts.overdueAt = overdueTimes[m.parameters.FaultyCount]
 	}
 	return counts
 }
