@@ -43,6 +43,26 @@ So the operator checks the reserve once, online, and signs 112 B. That is one mo
 - **A completion waits for its hold.** Otherwise a rider shows the voucher of a dear single fare at a cheap exit, and the first upload decides the price.
 - **A capture ends at the deadline.** A review proposed to allow it until the release. The expiry is also what lets a wallet reuse registers, so readers keep a margin of 48 hours instead. A longer outage costs the operator the uncaptured fares.
 
+## Cost
+
+Unless stated otherwise, these are from an idle AMD EPYC with 32 cores and without AVX-512 IFMA. The commits before and after the ledger rules of reserves and key records ran alternately.
+
+| For an ordinary payment | Before | After | Runs |
+|---|---|---|---|
+| Bytes in a batch | | Unchanged | |
+| `BenchmarkComputeVerdicts`, 150 payments in groups of 8 | 7.55 µs (7.21 to 8.09) | 7.57 µs (7.33 to 7.83) | 10 |
+| `BenchmarkDecodeByVersion`, exact | 209 to 249 ns | 221 to 255 ns | 4 |
+| `BenchmarkPayment` of `finality`, ranged | 1,367 to 1,505 ns | 1,449 to 1,518 ns | 4 |
+| `BenchmarkCheckpoint`, 4 million accounts | 24.7 to 26.8 ms | 25.9 to 27.2 ms | 4 |
+
+The first four runs of the verdicts had a median 7% higher, which ten more runs did not confirm. A profile gives the new checks 0.7% of that benchmark. One payment in a batch with credentials gives each exact payment of that batch 1 more byte, as a ranged one does.
+A capture has about 110 more bytes and one more signature, and takes 3 of a batch's payment slots.
+
+`go test ./client -run none -bench Tap -benchtime 1000x` gave a p50 of 1.3 to 1.6 ms and a maximum of 8.6 ms in three runs. On a machine with a load average of 190, the p99 was 10 to 12 ms, and one tap of 6,000 took 422 ms. A tap syncs the disk three times.
+The two commands took 43 ms in the median of 300 taps, with a genesis of 5 validators and logs of up to 100 fares. The TypeScript figure is from 1,000 taps in Node.js on the busy machine.
+
+The scenario `retail` passes with the seeds 1 and 2 at 10 validators, and with seed 3 at 5.
+
 ## Found while designing and in review
 
 - A register is created without the check of R26. With 2^69 hashes, one could have been ground into a key record that locks some account out. Its first byte is now 0.
