@@ -72,7 +72,7 @@ func (b *outputBuffer) releaseChunk(chunk []byte) {
 	chunkPool.Put((*[chunkBytes]byte)(chunk[:chunkBytes]))
 }
 
-// startFlush requires the mutex. A handler calls it only when it ends or waits, so that its frames leave in one write.
+// startFlush requires the mutex. A handler calls it only when it ends, waits or flushes, so that its frames leave in one write.
 func (c *connection) startFlush() {
 	if !c.isFlushing && c.output.queuedBytes > 0 && !c.isClosed {
 		c.isFlushing = true

@@ -135,8 +135,13 @@ func (w *responseWriter) SetWriteDeadline(deadline time.Time) error {
 	return nil
 }
 
-// Flush implements http.Flusher. Write buffers nothing.
-func (w *responseWriter) Flush() {}
+// Flush implements http.Flusher.
+func (w *responseWriter) Flush() {
+	w.WriteHeader(http.StatusOK)
+	w.stream.connection.mutex.Lock()
+	defer w.stream.connection.mutex.Unlock()
+	w.stream.connection.startFlush()
+}
 
 // ResetStream implements Stream.
 func (w *responseWriter) ResetStream() {

@@ -46,7 +46,7 @@ type Config struct {
 	// UsesSDK sends every payment through package client, as a run with tills or a trace always does. It adds the SDK's voids and
 	// its receipt fallback. It is off because the SDK then limits the rate (journal/load-generator.md). Turn it on to measure the SDK.
 	UsesSDK bool
-	// BatchSize, if it is over 1, sends that many consecutive payments by one SubmitBatch of the first one's terminal, once the last is due.
+	// BatchSize, if it is over 1, sends that many consecutive payments by one SubmitBatch, once the last is due.
 	BatchSize int
 	// GetAddress is optional. It reads the address of a test wallet from the key cache, which halves the cost of signing.
 	GetAddress func(wallet uint32) payment.Address

@@ -10,6 +10,9 @@ import (
 	"voltra.dev/voltra/internal/lab/workload"
 )
 
+// minUploaderCount clients spread the batches over the gateways.
+const minUploaderCount = 100
+
 // createClients creates the SDK clients of the terminals and the tills, which close when ctx ends.
 func (g *generator) createClients(ctx context.Context) error {
 	lists := []*[]*terminal{&g.terminals}
@@ -74,7 +77,9 @@ func (g *generator) startBatch(batch []*submission) {
 			time.Sleep(g.payers.handOver(current.item, current.signed))
 			entries[index] = client.BatchEntry{Signed: &current.signed, Expected: client.ExpectAnySale()}
 		}
-		results := g.terminals[batch[0].item.Terminal].SubmitBatch(ctx, entries)
+		// Each uploader makes as many calls as a terminal of single payments. A client that is rarely used sends each request to three gateways.
+		uploaderCount := max(len(g.terminals)/g.BatchSize, min(len(g.terminals), minUploaderCount))
+		results := g.terminals[int(batch[0].item.Terminal)%uploaderCount].SubmitBatch(ctx, entries)
 		endOffset := time.Since(g.Start)
 		for index, current := range batch {
 			record := history.Payment{Item: current.item, Latency: endOffset - current.item.Offset, Epoch: uint32(results[index].Epoch)}
