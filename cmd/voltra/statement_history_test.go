@@ -207,3 +207,26 @@ func TestFollowPaymentsRejectsAnIncompleteStream(t *testing.T) {
 		require.ErrorContains(t, err, cause)
 	}
 }
+
+func TestFollowPaymentsOverHTTP2(t *testing.T) {
+	b := startBackOffice(t)
+	network, err := client.LoadNetwork(b.GetManifest().GenesisPath)
+	require.NoError(t, err)
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	defer transport.CloseIdleConnections()
+	sdk, err := client.New(client.Config{Network: network, Gateways: b.urls[:1], HTTPClient: &http.Client{Transport: transport}, Timeout: testTimeout})
+	require.NoError(t, err)
+	defer sdk.Close()
+	b.finalizePayment(1, 0, newTestPayment(0, backOfficeShop, 1))
+	var amounts []uint64
+	err = sdk.FollowPayments(newTestContext(t), network.NewReadAccess(deriveWalletKey(backOfficeShop)), 0, func(history *client.History) error {
+		if amounts = append(amounts, listAmounts(history)...); len(amounts) == 3 {
+			return context.Canceled
+		} else if len(history.Payments) > 0 {
+			b.finalizePayment(1, 0, newTestPayment(uint64(len(amounts)), backOfficeShop, uint64(len(amounts))+1))
+		}
+		return nil
+	})
+	require.Equal(t, []uint64{1, 2, 3}, amounts, "%v", err)
+}

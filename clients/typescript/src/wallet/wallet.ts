@@ -83,7 +83,7 @@ export class Wallet {
     const { reply, settlements } = await this.#runPurchase(request, true, options);
     const record = reply.record!;
     if (record.state !== "pending") this.#describeRecord(record, settlements[0]);
-    if (!(await this.host.syncWrites())) throw describeFailure("write", reply, this.host.writeError);
+    if (!(await this.host.syncWrites())) throw new OutcomeUnknownError(record.paymentId, `a write has failed, and can have stored it as pending: ${this.host.writeError}`);
     return record.signed;
   }
 

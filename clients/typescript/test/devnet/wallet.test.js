@@ -126,5 +126,8 @@ test("no payment leaves the wallet after a failed write or signer", async () => 
   await assert.rejects(wallet.sendPayment(await createRequest(1n, true), options), { name: "OutcomeUnknownError", message: /disk is full/ });
   await assert.rejects(wallet.signPayment(await createRequest(1n, true), options), { code: "storage_failed" });
   await wallet.close();
+  const signing = await client.openWallet({ key, storage: { ...storage, appendLines: (lines) => (lines.some((line) => line.includes("signed")) ? Promise.reject(new Error("the disk is full")) : Promise.resolve()) } });
+  await assert.rejects(signing.signPayment(await createRequest(1n, true), options), { name: "OutcomeUnknownError" });
+  await signing.close();
   assert.equal(await fetchDebit(key), 0n);
 });

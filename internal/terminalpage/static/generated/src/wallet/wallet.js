@@ -58,7 +58,7 @@ export class Wallet {
         if (record.state !== "pending")
             this.#describeRecord(record, settlements[0]);
         if (!(await this.host.syncWrites()))
-            throw describeFailure("write", reply, this.host.writeError);
+            throw new OutcomeUnknownError(record.paymentId, `a write has failed, and can have stored it as pending: ${this.host.writeError}`);
         return record.signed;
     }
     listPending() {
