@@ -24,6 +24,7 @@ These are real processes on a shared machine, with continental delays, 1,472-byt
 | 1 | 9 | 86 to 114 | 1.46 s | 3.3 s | None |
 | 2 | 10 | 81 to 108 | 1.70 s | 3.9 s | None |
 | 3 | 12 | 78 to 109 | 1.52 s | 7.4 s | None |
+| 1, with the change below | 10 | 88 to 112 | 1.62 s | 4.3 s | None |
 
 `membership-large` ran twice on 22 cores at a load average of up to 210, and passed its five boundaries without a safety failure. Both runs failed `latency`, and one `overload`, while validators reported slow disks.
 The same changes in the simulator, with liars and no other fault, had a worst window of 1.38 s.
