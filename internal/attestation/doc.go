@@ -1,5 +1,7 @@
 // Package attestation selects and asks attestors by the rules below.
 //
+// Above 128 validators, package certifier proves most final payments instead.
+//
 // # Selection
 //
 // A terminal needs attestations from a threshold of a prefix of its order. The gateway measures how long after its own
