@@ -94,6 +94,7 @@ A fault is KIND[,at=D][,for=D][,targets=T][,every=D,repeat=N][,amount=X][,delay=
 	flags.IntVar(&config.Preference.VotedPercent, "follow-voted-percent", 0, "replace the preference rule: the share of the sample whose votes a validator follows")
 	flags.IntVar(&config.Preference.PreferredPercent, "follow-preferred-percent", 0, "the same for preferences")
 	flags.BoolVar(&config.Preference.VotesAtFirstSight, "vote-at-first-sight", false, "skip the first round for an entry without a known rival")
+	flags.BoolVar(&config.Preference.VotesInHomeLane, "vote-in-home-lane", false, "the same only for a batch in the home lane of its payers, up to 128 validators")
 	flags.IntVar(&config.WorkerCount, "workers", 0, "parallel workers; does not change the result (default: the core count)")
 	flags.StringVar(&options.profile.Path, "cpu-profile", "", "write a CPU profile of the whole simulation to `FILE`")
 	flags.BoolVar(&options.logsEvents, "log-events", false, "log faults, status changes and payment results to stderr")

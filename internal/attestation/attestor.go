@@ -232,17 +232,20 @@ func (a *Attestor) Tick(now time.Time) {
 		a.nextExpiry = now.Add(expiryInterval)
 		a.expireWatches(now)
 	}
-	a.watchMissingEntries(now)
+	a.watchMissingEntries(now, 1)
 	a.answerProbes(now)
 	a.SendOutcomes()
 }
 
-func (a *Attestor) watchMissingEntries(now time.Time) {
+// WatchArrivedEntries starts, between two ticks, to watch the named entries that have arrived since their request.
+func (a *Attestor) WatchArrivedEntries(now time.Time) { a.watchMissingEntries(now, 0) }
+
+func (a *Attestor) watchMissingEntries(now time.Time, elapsedTicks int) {
 	remaining := a.missing[:0]
 	for _, entry := range a.missing {
 		if candidate := a.findPayment(&entry.location); candidate != nil {
 			a.startWatches(now, entry.gateway, candidate)
-		} else if entry.tickCount++; entry.tickCount < missingEntryTicks {
+		} else if entry.tickCount += elapsedTicks; entry.tickCount < missingEntryTicks {
 			remaining = append(remaining, entry)
 			continue
 		}

@@ -56,8 +56,9 @@ type Transport struct {
 
 // Timing trades latency for traffic. It never affects safety.
 type Timing struct {
-	TickMillis          int `toml:"tick_ms" comment:"Longer intervals save traffic and add latency. All validators of a network should use the same values.\nThe interval between voting rounds. 0 selects 50, or up to about 85 for the sample of a large network."`
-	BatchIntervalMillis int `toml:"batch_interval_ms" comment:"The interval between the batches of a lane. It is rounded to whole ticks. 0 selects the default of tick_ms."`
+	TickMillis          int  `toml:"tick_ms" comment:"Longer intervals save traffic and add latency. All validators of a network should use the same values.\nThe interval between voting rounds. 0 selects 50, or up to about 85 for the sample of a large network."`
+	BatchIntervalMillis int  `toml:"batch_interval_ms" comment:"The interval between the batches of a lane. Half a tick less is permitted. 0 selects the default of tick_ms."`
+	HasFixedRounds      bool `toml:"fixed_rounds" comment:"Vote and seal batches only at ticks. Up to 61 validators, that halves the processor time at a low load, and doubles the latency."`
 }
 
 // API configures the HTTP server for terminals.

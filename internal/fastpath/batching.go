@@ -10,10 +10,12 @@ import (
 )
 
 // tickBatcher seals the batches of this tick. Those that travel inside statuses follow the rounds instead, so that a
-// relay has one shard for each status however long a round takes, unless that leaves payments behind. So do those of paced rounds.
+// relay has one shard for each status however long a round takes, unless that leaves payments behind. So do those of
+// rounds that are paced or time out: more batches would then only add their headers to the queues.
 func (e *Engine) tickBatcher(now time.Time) {
 	e.sealVoidBatch(now)
-	if e.sampleRoute == nil && !e.rounds.pacing.isTickSkipped || e.lanes.wasBatchFull {
+	isRoundLate := e.rounds.pacing.isTickSkipped || e.rounds.isPermitted && e.rounds.hasTimedOut
+	if e.sampleRoute == nil && !isRoundLate || e.lanes.wasBatchFull {
 		e.sealBatch(now)
 	}
 }
@@ -52,17 +54,18 @@ func (e *Engine) isSampleBehind() bool {
 // sealBatch seals the next batch of this validator's lane, if it has one and the batch interval has passed.
 func (e *Engine) sealBatch(now time.Time) {
 	e.repeatLeftOutBatches(now)
-	timing, tickCount := e.env.GetTiming(), e.tickCount
+	timing := e.env.GetTiming()
 	epoch := e.selectBatchEpoch(now)
 	laneIndex := slices.Index(epoch.batchers, e.config.Self)
 	if laneIndex < 0 || !e.canExtendChain(epoch, laneIndex) || !e.getOpenEpochEnd().IsZero() || e.IsDraining(now) || e.config.Batcher.IsBusy() ||
-		time.Duration(tickCount-e.lanes.packedTick)*timing.Tick < timing.BatchInterval-timing.Tick/2 {
+		now.Sub(e.lanes.packedAt) < timing.BatchInterval-timing.Tick/2 {
 		return
 	}
 	limit := e.lanes.ownBudget.CountPayments(now)
 	if limit <= 0 || e.isLanePaused(laneIndex, e.config.Self) {
 		return
 	}
+	e.interim.hasForward = false
 	target := batcher.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules}
 	// Without an outage, the stall can be a batch that a faulty batcher has given only to the other batchers.
 	target.IsStalled = e.rounds.isStalled && e.detector.IsOutage()
@@ -80,7 +83,7 @@ func (e *Engine) sealBatch(now time.Time) {
 		batch := lane.Seal(epoch.rules.NetworkID, e.config.Keyring, header, payments)
 		epoch.ownPayments[batch.Hash] = payments
 		e.lanes.ownBudget.Charge(now, batch.Sealed)
-		e.lanes.packedTick, e.lanes.paymentBytes = tickCount, float64(len(batch.Encoded))/float64(max(len(payments), 1))
+		e.lanes.packedAt, e.lanes.paymentBytes = now, float64(len(batch.Encoded))/float64(max(len(payments), 1))
 		e.config.Actions.Messages = append(e.config.Actions.Messages, e.EncodeBatch(batch)...)
 		e.AddVerifiedBatch(batch)
 	})

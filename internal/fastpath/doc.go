@@ -28,6 +28,9 @@
 //     third of the sample wait in queues. Their traffic would otherwise sustain the congestion. This also holds for
 //     stalled rounds. A delay that is steady for 1.5 s without loss is a longer route, and slows nothing.
 //
+// Up to 61 validators, interim steps raise confidences and send statuses between the ticks, as soon as answers arrive (interim.go).
+// They use what the rounds leave of the budget of statuses, and stop while the rounds stall or any queue has a delay.
+//
 // Above 128 validators, a round sends its status before it decides any batch, and makes payments final while the answers travel.
 // The status also names the batches that are received and not verified yet, so their verification delays no vote.
 //
@@ -36,8 +39,9 @@
 //
 // # Sealing
 //
-// Up to 128 validators, a batcher seals a batch in each tick. In a larger network it seals in each round, and also in
-// each tick while its batches are full. Sealing once a round gives a relay one shard for each status, however long the
+// Up to 128 validators, a batcher seals a batch in each tick, and with interim steps when a forward arrives, twice in a
+// tick at most. In a larger network it seals shortly before each round, and also in each tick while its batches are full.
+// Sealing once a round gives a relay one shard for each status, however long the
 // round takes. If a batch would be slightly too large for those datagrams, its newest payments wait for the next batch
 // (relay.go). Voids get batches of their own. Above 128 validators, a void without a proof needs the closing epoch, and
 // so takes up to about 2 s (voids.go).

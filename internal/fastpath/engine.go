@@ -33,6 +33,8 @@ type Timing struct {
 	// Tick is the usual time between rounds, BatchInterval is the least time between a lane's batches,
 	// and EpochInterval is the usual time between checkpoints.
 	Tick, BatchInterval, EpochInterval time.Duration
+	// HasFixedRounds omits the interim steps.
+	HasFixedRounds bool
 }
 
 // Gateway is the part of gateway.Gateway that follows the lanes and the rounds.
@@ -50,12 +52,15 @@ type Gateway interface {
 	HasQueuedPayments() bool
 	Tick(now time.Time, isStalled bool)
 	AnswerSettled(now time.Time)
+	SetFollowsEntries(followsEntries bool)
+	FollowNewEntries(now time.Time)
 }
 
 // Attestor is the part of attestation.Attestor that follows the rounds.
 type Attestor interface {
 	Tick(now time.Time)
 	SendOutcomes()
+	WatchArrivedEntries(now time.Time)
 }
 
 // Config holds the dependencies of an Engine.
@@ -104,6 +109,8 @@ type Env struct {
 	CountMembersAt func(number uint64) int
 	// AreLinksCongested reports whether more statuses have waited for minQueueDelay than the faulty validators can cause.
 	AreLinksCongested func(now time.Time, minQueueDelay time.Duration) bool
+	// HasQueueDelay reports whether this validator's work or the statuses of its sample wait for a noticeable part of a tick.
+	HasQueueDelay func() bool
 	// EncodeBroadcast returns the first hop of a batch that does not travel inside statuses.
 	EncodeBroadcast func(topic broadcast.Topic, payload []byte) []protocol.Message
 
@@ -130,19 +137,18 @@ type Engine struct {
 	// sampleRoute is nil unless the batches travel inside statuses.
 	sampleRoute *broadcast.SampleRoute
 	// epochs holds the two epochs after the applied checkpoint.
-	epochs [protocol.LiveEpochCount]*Epoch
-	// tickCount includes the ticks that an idle validator has skipped.
-	tickCount int
-	rounds    roundState
-	lanes     laneState
-	pulls     pullQueues
+	epochs  [protocol.LiveEpochCount]*Epoch
+	interim interimState
+	rounds  roundState
+	lanes   laneState
+	pulls   pullQueues
 }
 
 // New returns an Engine with empty chains, and gives config.Gateway the batchers of the open epoch.
 func New(now time.Time, config Config, env Env) *Engine {
 	members := config.Members
 	e := &Engine{config: config, env: env, voter: config.Voter, leases: config.Leases, detector: config.Leases.GetDetector(), gateway: config.Gateway}
-	e.lanes.expectedBatches = map[protocol.ValidatorIndex]int{}
+	e.lanes.expectedBatches, e.lanes.packedAt = map[protocol.ValidatorIndex]int{}, now
 	if broadcast.UsesSamples(len(members.Validators), members.Parameters.SampleSize, members.LaneCount) {
 		e.sampleRoute = e.buildSampleRoute()
 	}
@@ -171,15 +177,14 @@ func (e *Engine) HandleMessage(now time.Time, from protocol.ValidatorIndex, mess
 			e.config.VoidBatcher.HandleForward(now, from, message)
 		} else {
 			e.config.Batcher.HandleForward(now, from, message)
+			e.interim.hasForward = true
 		}
 	default:
 	}
 }
 
 // TickRounds permits one round and seals the due batches. A validator that does not vote only relays shards.
-// skippedTickCount is the number of ticks that were skipped since the last call.
-func (e *Engine) TickRounds(now time.Time, skippedTickCount int) {
-	e.tickCount += 1 + skippedTickCount
+func (e *Engine) TickRounds(now time.Time) {
 	if e.env.GetPermissions().CanVote {
 		e.detectFailures(now)
 		e.tickRound(now)

@@ -29,9 +29,10 @@ type fixture struct {
 	*Engine
 	isFaulty map[protocol.ValidatorIndex]bool
 	// memberLag is the number of checkpoints by which all other validators are behind.
-	memberLag uint64
-	lockTime  time.Time
-	proposal  *checkpoint.Proposal
+	memberLag                  uint64
+	lockTime                   time.Time
+	hasQueueDelay, isFollowing bool
+	proposal                   *checkpoint.Proposal
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -56,7 +57,7 @@ func newFixture(t *testing.T) *fixture {
 		GetTiming:          func() Timing { return testTiming },
 		GetHeader:          func() *ledger.Header { return &header },
 		GetDrainNumber:     func() uint64 { return header.BoundaryNumber },
-		GetPermissions:     func() recovery.Permissions { return recovery.Permissions{CanVote: true} },
+		GetPermissions:     func() recovery.Permissions { return recovery.Permissions{CanVote: !f.isFollowing} },
 		IsFaulty:           func(peer protocol.ValidatorIndex) bool { return f.isFaulty[peer] },
 		MarkFaulty:         func(peer protocol.ValidatorIndex) { f.isFaulty[peer] = true },
 		GetProposal:        func() *checkpoint.Proposal { return f.proposal },
@@ -70,6 +71,7 @@ func newFixture(t *testing.T) *fixture {
 		EncodeBroadcast: func(_ broadcast.Topic, payload []byte) []protocol.Message {
 			return []protocol.Message{{Payload: payload}}
 		},
+		HasQueueDelay:     func() bool { return f.hasQueueDelay },
 		BuildStatusHeader: func(time.Time) snow.StatusHeader { return snow.StatusHeader{} },
 		OmitsStatuses:     func(_, _ time.Time) bool { return false },
 		OnStatus:          func(time.Time, protocol.ValidatorIndex, snow.StatusHeader) {},
@@ -86,6 +88,6 @@ func (f *fixture) sealNextBatch(laneIndex int, payments ...lane.Payment) *lane.B
 
 // forwardPayment lets a second pass, and then queues candidate for the next batch.
 func (f *fixture) forwardPayment(candidate *lane.Payment) {
-	f.Now, f.tickCount = f.Now.Add(time.Second), f.tickCount+int(time.Second/testTiming.Tick)
+	f.Now = f.Now.Add(time.Second)
 	f.HandleMessage(f.Now, 0, batcher.EncodeForward(&candidate.Signed))
 }

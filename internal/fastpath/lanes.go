@@ -21,7 +21,7 @@ const (
 type laneState struct {
 	queue         checkQueue
 	unlogged      []*lane.Batch
-	packedTick    int
+	packedAt      time.Time
 	voidsPackedAt time.Time
 	// ownBudget paces this validator's own batches.
 	ownBudget *lane.Budget
@@ -161,7 +161,7 @@ func (e *Engine) AddVerifiedBatch(batch *lane.Batch) {
 		delete(live.received, linked.Height)
 		e.voter.AddBatch(linked)
 		e.env.OnBatch(linked)
-		e.rounds.stall.batchTime = e.env.GetTime()
+		e.rounds.stall.batchTime, e.interim.isDue = e.env.GetTime(), true
 		e.gateway.RecordBatch(linked.Lane)
 		e.gateway.RecordEntries(e.env.GetTime(), linked.Payments)
 		// Every holder of this chain ends it at the same batch, whatever the order of arrival.

@@ -19,6 +19,8 @@ const (
 	frameBytes, fragmentBytes = 3, 13
 	// statusMarginBytes covers the relays whose statuses are larger than the batcher's.
 	statusMarginBytes = 40
+	// A batch is sealed 1/sealLeadDivisor of a tick before its round is expected.
+	sealLeadDivisor = 3
 	// Beyond maxFittedDatagrams, one more adds little.
 	maxFittedDatagrams = 3
 )
@@ -64,15 +66,28 @@ func (e *Engine) deliverRelayed(now time.Time, origin protocol.ValidatorIndex, t
 	return isSigned
 }
 
-// relayBatches follows a status. The relays' next one carries the batch that it seals.
+// sealAheadOfRound seals the batch of the next round a little earlier. Its shards would otherwise leave behind
+// the statuses, and many relays would get them just after their own round.
+func (e *Engine) sealAheadOfRound(now time.Time) {
+	rounds := &e.rounds
+	if e.sampleRoute == nil || rounds.hasSealedAhead || rounds.isStalled ||
+		now.Sub(rounds.ranAt) < rounds.meanInterval-e.env.GetTiming().Tick/sealLeadDivisor || !e.env.GetPermissions().CanVote {
+		return
+	}
+	rounds.hasSealedAhead = true
+	e.sealBatch(now)
+}
+
+// relayBatches follows a status. The relays' next one carries the batch of this round.
 func (e *Engine) relayBatches(now time.Time) {
 	if e.sampleRoute == nil {
 		return
 	}
 	e.sampleRoute.SendShards()
-	if e.env.GetPermissions().CanVote {
+	if e.env.GetPermissions().CanVote && !e.rounds.hasSealedAhead {
 		e.sealBatch(now)
 	}
+	e.rounds.hasSealedAhead = false
 }
 
 // countBytesBesideShard returns the size of a status that still shares a datagram with any one queued shard.

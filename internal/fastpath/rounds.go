@@ -33,6 +33,12 @@ type roundState struct {
 	// isUnfinished means that finishRound has yet to follow the latest round.
 	isUnfinished bool
 	ranAt        time.Time
+	// meanInterval is a moving average of the time between rounds.
+	meanInterval time.Duration
+	// hasTimedOut means that the latest round ran without its answers.
+	hasTimedOut bool
+	// hasSealedAhead means that sealAheadOfRound has acted since ranAt.
+	hasSealedAhead bool
 	// medianReadyAt is when half of the batches of the permitted round became ready, or zero.
 	medianReadyAt time.Time
 	refreshedAt   time.Time
@@ -51,15 +57,21 @@ func (e *Engine) handleStatus(now time.Time, from protocol.ValidatorIndex, messa
 	if !isValid {
 		return
 	}
-	if from == e.config.Self {
+	if e.interim.isDue = true; from == e.config.Self {
+		e.interim.awaitsOwnStatus = false
 		e.finishRound(now)
 	}
-	e.detector.RecordStatus(now, from, header.ObservesOutage)
+	if header.IsInterim {
+		e.detector.RecordInterimStatus(now, from)
+	} else {
+		e.detector.RecordStatus(now, from, header.ObservesOutage)
+	}
 	e.env.OnStatus(now, from, header)
+	e.sealAheadOfRound(now)
 	switch rounds := &e.rounds; {
 	case rounds.isPermitted && e.isRoundReady(now):
 		e.runRound(now)
-	case !rounds.isPermitted && !rounds.isUnfinished && rounds.mayDecide && e.env.GetNextTickTime().Sub(now) >= minDecisionLead && e.voter.IsDecisionReady():
+	case !rounds.isPermitted && !rounds.isUnfinished && !e.interim.isEnabled && rounds.mayDecide && e.env.GetNextTickTime().Sub(now) >= minDecisionLead && e.voter.IsDecisionReady():
 		e.decideBatches(now)
 	}
 }
@@ -101,6 +113,7 @@ func (e *Engine) tickRound(now time.Time) {
 			e.gateway.RecordRoundTimeout()
 		}
 		e.runRound(now)
+		e.rounds.hasTimedOut = true
 	}
 }
 
@@ -132,6 +145,8 @@ func (e *Engine) getRoundTimeout() time.Duration {
 func (e *Engine) runRound(now time.Time) {
 	e.finishRound(now)
 	rounds := &e.rounds
+	rounds.hasTimedOut = false
+	rounds.meanInterval += (min(now.Sub(rounds.ranAt), RefreshInterval) - rounds.meanInterval) / 4
 	rounds.isPermitted, rounds.mayDecide, rounds.isUnfinished, rounds.ranAt, rounds.medianReadyAt = false, true, true, now, time.Time{}
 	e.adoptBatches()
 	isSplit := e.sampleRoute != nil
@@ -142,7 +157,7 @@ func (e *Engine) runRound(now time.Time) {
 	}
 	e.env.DriveCheckpoint(now, e.assessEpoch(now))
 	e.LogVotes()
-	isSent := e.sendStatus(now)
+	isSent := e.sendStatus(now, true)
 	if e.relayBatches(now); !isSplit || !isSent {
 		e.finishRound(now)
 	}
@@ -163,14 +178,15 @@ func (e *Engine) finishRound(now time.Time) {
 	e.gateway.SetVerificationDelay(e.MeasureVerificationDelay(now) + e.measureSealingPause(now))
 	e.gateway.RecordOutage(now, e.detector.GetCondition() == peerhealth.RoundsFailing)
 	e.gateway.Tick(now, rounds.isStalled)
+	e.planInterimSteps()
 }
 
 // sendStatus answers every lease. The status waits for the confidences behind it to be durable (R4).
-func (e *Engine) sendStatus(now time.Time) (isSent bool) {
-	isRefresh := e.isRefreshDue(now)
+func (e *Engine) sendStatus(now time.Time, isRound bool) (isSent bool) {
+	isRefresh := isRound && e.isRefreshDue(now)
 	header := e.env.BuildStatusHeader(now)
-	header.IsRefresh, header.Salt, header.RepeatMillis = isRefresh, e.drawSalt(), e.rounds.advanceRepeatWindow(now)
-	header.ObservesOutage = e.detector.ObservesOutage()
+	header.IsRefresh, header.Salt, header.RepeatMillis = isRefresh, e.drawSalt(), e.rounds.measureRepeatWindow(now, isRound)
+	header.ObservesOutage, header.IsInterim = e.detector.ObservesOutage(), !isRound
 	status := e.voter.BuildStatus(header, min(statusTargetBytes, e.countBytesBesideShard()))
 	status.Received = e.listReceivedChains()
 	firstEpoch, lastEpoch := e.epochs[0].number, e.epochs[1].number
@@ -186,6 +202,7 @@ func (e *Engine) sendStatus(now time.Time) (isSent bool) {
 	if e.env.OmitsStatuses(now, e.epochs[1].openedAt) {
 		return false
 	}
+	e.chargeStatus(now)
 	message := status.Encode()
 	e.rounds.statusBytes = len(message)
 	lessees := e.leases.GetLessees(firstEpoch, lastEpoch)
@@ -196,11 +213,13 @@ func (e *Engine) sendStatus(now time.Time) (isSent bool) {
 	return true
 }
 
-// advanceRepeatWindow records a round, and returns StatusHeader.RepeatMillis for its status.
-func (s *roundState) advanceRepeatWindow(now time.Time) uint8 {
+// measureRepeatWindow returns StatusHeader.RepeatMillis for a status, and records the time of a round.
+func (s *roundState) measureRepeatWindow(now time.Time, isRound bool) uint8 {
 	window := now.Sub(s.statusTimes[0])
-	copy(s.statusTimes[:], s.statusTimes[1:])
-	s.statusTimes[len(s.statusTimes)-1] = now
+	if isRound {
+		copy(s.statusTimes[:], s.statusTimes[1:])
+		s.statusTimes[len(s.statusTimes)-1] = now
+	}
 	return uint8(min(max(window.Milliseconds(), 0), math.MaxUint8))
 }
 

@@ -91,7 +91,9 @@ func (g *Gateway) sendFirstRequests(now time.Time) {
 			g.unasked = append(g.unasked, g.early...)
 		}
 		for _, unasked := range g.unasked {
-			g.collector.RequestAhead(now, unasked.attested, unasked.tracked.getSubject())
+			if !unasked.attested.IsRequested() {
+				g.collector.RequestAhead(now, unasked.attested, unasked.tracked.getSubject())
+			}
 		}
 		g.collector.FlushRequests()
 	}

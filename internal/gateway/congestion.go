@@ -55,6 +55,7 @@ func (g *Gateway) RecordEntries(now time.Time, payments []lane.Payment) {
 	g.congestion.recentLaneEntryCount += float64(len(payments))
 	for index := range payments {
 		g.config.Activity.RecordEntry(now, &payments[index])
+		g.recordNewEntry(&payments[index])
 	}
 }
 

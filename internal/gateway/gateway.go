@@ -76,6 +76,9 @@ type Gateway struct {
 	congestion   congestion
 	lateness     latenessMeter
 	collector    *attestation.Collector
+	// entered holds the payments for FollowNewEntries, if followsEntries is set.
+	entered        []*trackedPayment
+	followsEntries bool
 	// The following fields are empty between ticks.
 	unasked, early []unaskedCollection
 	areRequestsDue bool

@@ -30,6 +30,8 @@ func (g *Gateway) observePayment(now time.Time, submission *Submission) {
 		if tracked.ticket != nil && tracked.ticket.IsComplete() {
 			g.answerRequests(now, tracked)
 		}
+	} else {
+		g.recordNewEntry(observed)
 	}
 }
 

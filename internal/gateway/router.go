@@ -59,6 +59,7 @@ type laneHealth struct {
 	// suspectedUntil is the latest time for which AvoidBatchers has named the batcher.
 	suspectedUntil time.Time
 	lastBatch      int // router.batchCount at the lane's latest batch
+	batchTick      int // Gateway.tickCount at that batch
 }
 
 func newRouter(laneCount int, gatewayCount float64) router {
@@ -81,10 +82,13 @@ func (g *Gateway) SetBatchers(batchers []protocol.ValidatorIndex) {
 // can impair the lane of its successor.
 func (g *Gateway) ResetLane(laneIndex int) { g.router.lanes[laneIndex].avoidedUntil = time.Time{} }
 
-// RecordBatch notes that a chain of the lane has grown.
+// RecordBatch notes that a chain of the lane has grown. The batches of interim steps count once a tick, so that silence keeps its length.
 func (g *Gateway) RecordBatch(laneIndex int) {
-	g.router.batchCount++
-	g.router.lanes[laneIndex].lastBatch = g.router.batchCount
+	health := &g.router.lanes[laneIndex]
+	if !g.followsEntries || health.batchTick != g.tickCount {
+		g.router.batchCount++
+	}
+	health.lastBatch, health.batchTick = g.router.batchCount, g.tickCount
 }
 
 // RecordImpairment avoids a lane whose batches do not rise with the others. All gateways see that in the
@@ -176,7 +180,7 @@ func (g *Gateway) chooseLane(now time.Time, candidate *lane.Payment, triedLanes 
 // Every gateway has the same order for one payer, and the orders spread an avoided lane's load evenly.
 func (r *router) chooseLane(now time.Time, candidate *lane.Payment, triedLanes uint64) int {
 	count, payerBits := uint64(len(r.lanes)), binary.LittleEndian.Uint64(candidate.Payer[:])
-	home := payerBits % count
+	home := uint64(candidate.GetHomeLane(len(r.lanes)))
 	fallback := -1
 	for step := range count {
 		candidate := home

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"encoding/binary"
 	"sync"
 
 	"voltra.dev/voltra/internal/sha256batch"
@@ -47,4 +48,9 @@ func computeIDs(network payment.NetworkID, payments []Payment) {
 			spend.RequestID = payment.RequestID(hasher.requestDigests[index][:])
 		}
 	}
+}
+
+// GetHomeLane returns the lane to which gateways forward the payer's payments, unless they avoid it.
+func (p *Payment) GetHomeLane(laneCount int) int {
+	return int(binary.LittleEndian.Uint64(p.Payer[:]) % uint64(laneCount))
 }

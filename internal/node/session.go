@@ -155,8 +155,10 @@ func (s *session) runReplica(ctx context.Context, recovery *storage.Recovery) er
 }
 
 func buildTiming(configured config.Timing, sampleSize int) replica.Timing {
-	return replica.GetDefaultTiming(sampleSize).WithIntervals(
+	timing := replica.GetDefaultTiming(sampleSize).WithIntervals(
 		time.Duration(configured.TickMillis)*time.Millisecond, time.Duration(configured.BatchIntervalMillis)*time.Millisecond)
+	timing.HasFixedRounds = configured.HasFixedRounds
+	return timing
 }
 
 func (s *session) newMachine(recovery *storage.Recovery, missingVoteEpoch uint64) (Machine, error) {

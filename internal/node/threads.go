@@ -8,7 +8,9 @@ import (
 	"syscall"
 	"time"
 
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/params"
+	"voltra.dev/voltra/internal/replica"
 )
 
 const (
@@ -34,6 +36,9 @@ type wakeUps struct {
 // chooseWakeUps uses fewer threads if the sample is the whole network, whose rounds fit a tick with room to spare.
 // In a larger network a datagram arrives in every millisecond, so readInterval alone determines the number of wake-ups.
 func chooseWakeUps(parameters params.Parameters) wakeUps {
+	if (fastpath.Timing{Tick: replica.GetDefaultTiming(parameters.SampleSize).Tick}).HasInterimSteps(parameters.SampleSize) { // No step waits for a tick.
+		return wakeUps{readInterval: time.Millisecond, twoThreadCores: 1.1}
+	}
 	if parameters.IsSampleComplete() {
 		return wakeUps{readInterval: 3 * time.Millisecond, twoThreadCores: 1.1}
 	}

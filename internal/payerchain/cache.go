@@ -28,6 +28,7 @@ type Accounts interface {
 type EntryIndex interface {
 	ListEntries(entries []snow.Entry, candidate *lane.Payment) []snow.Entry
 	FindWithheldLanes() (lanes uint64)
+	FindNumberingLanes(payer *payment.Address) (lanes uint64)
 }
 
 // Cache computes each payer's chain once. Its owner resets it when the entries or accounts may have changed.

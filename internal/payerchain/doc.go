@@ -21,5 +21,6 @@
 //
 // Two batchers would give the same coins to different payments. So while a payer has live ranged entries, all gateways
 // forward to one lane, the payer's sequencer, which they derive from those entries. A retry goes to the next lane, and
-// the first entry there makes that lane the sequencer (sequencer.go).
+// the first entry there makes that lane the sequencer (sequencer.go). After a gap or a conflict, the role outlasts the
+// entries by one checkpoint.
 package payerchain

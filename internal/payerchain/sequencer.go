@@ -1,11 +1,16 @@
 package payerchain
 
-import "voltra.dev/voltra/internal/lane"
+import (
+	"math/bits"
+
+	"voltra.dev/voltra/internal/lane"
+)
 
 // Two batchers that number a busy payer's ranged payments at once make rivals of them all, and the retries of the delayed
 // payments then add further batchers. So a payer with live ranged entries has one sequencer: the lane that gateways forward to.
 // A retry goes to the lanes that supersede it, and the first entry there moves the role. Every validator derives the
 // sequencer from the entries that it holds, so the role needs no message, and ends with the checkpoint of those entries.
+// After a gap or a conflict it lasts one checkpoint longer, or all lanes that hold the payer's payments would number them at once.
 
 // NoLane is the sequencer of a payer without live ranged entries.
 const NoLane = -1
@@ -35,10 +40,23 @@ func (c *Cache) computeSequencer(chain *Chain, candidate *lane.Payment) int {
 			break
 		}
 		for _, entry := range c.entries {
-			if entry.Payment.IsRanged() && (sequencer == NoLane || c.SupersedesLane(entry.Lane, sequencer)) && !c.IsWithheld(entry) {
-				sequencer = entry.Lane
+			if entry.Payment.IsRanged() && !c.IsWithheld(entry) {
+				sequencer = c.chooseSequencer(sequencer, entry.Lane)
 			}
 		}
+	}
+	if sequencer != NoLane {
+		return sequencer
+	}
+	for lanes := c.entryIndex.FindNumberingLanes(&candidate.Payer); lanes != 0; lanes &= lanes - 1 {
+		sequencer = c.chooseSequencer(sequencer, bits.TrailingZeros64(lanes))
+	}
+	return sequencer
+}
+
+func (c *Cache) chooseSequencer(sequencer, laneIndex int) int {
+	if sequencer == NoLane || c.SupersedesLane(laneIndex, sequencer) {
+		return laneIndex
 	}
 	return sequencer
 }

@@ -55,6 +55,8 @@ const reportedOutageShare = 0.4
 
 // peerState holds times relative to Detector.origin.
 type peerState struct {
+	// roundArrival is lastArrival without the interim statuses.
+	roundArrival                       time.Duration
 	lastArrival, previousArrival       time.Duration
 	observesOutage, isMember, isActive bool
 	// roundTrip is the latest argument of RecordRoundTrip, or 0 without one.
@@ -114,10 +116,16 @@ func (d *Detector) SetMembers(members, activeMembers []protocol.ValidatorIndex) 
 	}
 }
 
-// RecordStatus notes that a status of validator has arrived.
+// RecordStatus notes that the status of a round of validator has arrived.
 func (d *Detector) RecordStatus(now time.Time, validator protocol.ValidatorIndex, observesOutage bool) {
 	peer := &d.peers[validator]
-	peer.previousArrival, peer.lastArrival, peer.observesOutage = peer.lastArrival, now.Sub(d.origin), observesOutage
+	peer.previousArrival, peer.roundArrival, peer.observesOutage = peer.roundArrival, now.Sub(d.origin), observesOutage
+	peer.lastArrival = peer.roundArrival
+}
+
+// RecordInterimStatus notes a status between two rounds. It can be far ahead of those of other members, so only its arrival counts.
+func (d *Detector) RecordInterimStatus(now time.Time, validator protocol.ValidatorIndex) {
+	d.peers[validator].lastArrival = now.Sub(d.origin)
 }
 
 // GetStatusAge returns the time since the last status of validator. Without one, it is ResponseTimeout at the start.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/egress"
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
@@ -19,7 +20,10 @@ import (
 type Timing struct {
 	// Tick is the interval between rounds, unless they wait for a slower network. Ticks are aligned to the wall clock.
 	Tick time.Duration
-	// BatchInterval is the least time between a lane's batches. It is rounded to whole ticks.
+	// HasFixedRounds omits the interim steps of a small network, which halves its processor time at a low load and
+	// doubles its latency. See journal/interim-steps.md.
+	HasFixedRounds bool
+	// BatchInterval, less half a tick, is the least time between a lane's batches.
 	BatchInterval time.Duration
 	// EpochInterval is the usual time between checkpoints.
 	EpochInterval time.Duration
@@ -27,16 +31,12 @@ type Timing struct {
 	ViewTimeout time.Duration
 }
 
-const (
-	// minDefaultTick is just above the continental delays; see journal/tick.md.
-	minDefaultTick = 50 * time.Millisecond
-	// maxStatusesPerSecond lengthens the default tick of a large sample; see journal/round-pacing.md.
-	maxStatusesPerSecond = 2450
-)
+// minDefaultTick is just above the continental delays; see journal/tick.md.
+const minDefaultTick = 50 * time.Millisecond
 
 // GetDefaultTiming returns the timing of a network with samples of sampleSize.
 func GetDefaultTiming(sampleSize int) Timing {
-	tick := max(minDefaultTick, (time.Duration(sampleSize) * time.Second / maxStatusesPerSecond).Round(time.Millisecond))
+	tick := max(minDefaultTick, (time.Duration(sampleSize) * time.Second / fastpath.MaxStatusesPerSecond).Round(time.Millisecond))
 	return Timing{Tick: tick, BatchInterval: tick, EpochInterval: 2 * time.Second, ViewTimeout: 1500 * time.Millisecond}
 }
 

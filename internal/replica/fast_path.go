@@ -29,7 +29,9 @@ func (r *Replica) newFastPath(now time.Time, activity *payerchain.Activity) *fas
 		GetNextTickTime:    func() time.Time { return r.idle.regularTick },
 		GetVotingStartTime: func() time.Time { return r.votingSince },
 		GetTiming: func() fastpath.Timing {
-			return fastpath.Timing{Tick: config.Timing.Tick, BatchInterval: config.Timing.BatchInterval, EpochInterval: config.Timing.EpochInterval}
+			return fastpath.Timing{
+				Tick: config.Timing.Tick, BatchInterval: config.Timing.BatchInterval, EpochInterval: config.Timing.EpochInterval, HasFixedRounds: config.Timing.HasFixedRounds,
+			}
 		},
 		GetHeader:         r.getHeader,
 		GetDrainNumber:    r.getDrainNumber,
@@ -40,6 +42,7 @@ func (r *Replica) newFastPath(now time.Time, activity *payerchain.Activity) *fas
 		GetLockTime:       func() time.Time { return r.coordinator.GetLockTime() },
 		CountMembersAt:    r.countMembersAt,
 		AreLinksCongested: r.reads.AreLinksCongested,
+		HasQueueDelay:     r.hasQueueDelay,
 		EncodeBroadcast:   r.broadcaster.Encode,
 		BuildStatusHeader: r.buildStatusHeader,
 		OmitsStatuses:     r.recovery.OmitsStatuses,
@@ -63,6 +66,10 @@ func (s outcomeSigners) Tick(now time.Time) {
 func (s outcomeSigners) SendOutcomes() {
 	s.replica.certifier.SignBatches()
 	s.replica.attestor.SendOutcomes()
+}
+
+func (s outcomeSigners) WatchArrivedEntries(now time.Time) {
+	s.replica.attestor.WatchArrivedEntries(now)
 }
 
 func (r *Replica) getClosingEpoch() *fastpath.Epoch { return r.fastPath.GetEpochs()[0] }

@@ -274,6 +274,15 @@ func (n *testNetwork) runTick() {
 	n.deliverMessages()
 }
 
+// fixRounds makes the running validators seal one batch and raise one confidence in each tick, for a test that acts between two of them.
+func (n *testNetwork) fixRounds() {
+	timing := testTiming
+	timing.HasFixedRounds = true
+	for _, machine := range n.replicas {
+		machine.SetTiming(timing)
+	}
+}
+
 func (n *testNetwork) runFor(duration time.Duration) {
 	for end := n.now.Add(duration); n.now.Before(end); {
 		n.runTick()

@@ -20,8 +20,8 @@ type idleState struct {
 	regularTick time.Time
 	// hasTicked means that TakeOutput has not been called since that Tick.
 	hasTicked bool
-	// wasPostponed means that the tick after that one was postponed, and isPostponed that it still is.
-	wasPostponed, isPostponed bool
+	// isPostponed means that the tick after that one is postponed.
+	isPostponed bool
 	// activeUntil is requestActivityDuration after the last request.
 	activeUntil time.Time
 	// formingEpoch is the last epoch for whose checkpoint a message has arrived.
@@ -48,7 +48,7 @@ func (r *Replica) moveNextTick() {
 	switch {
 	case state.hasTicked:
 		isIdle := r.isIdle()
-		if state.hasTicked, state.wasPostponed, state.isPostponed = false, isIdle, isIdle; isIdle {
+		if state.hasTicked, state.isPostponed = false, isIdle; isIdle {
 			r.output.NextTick = r.findTickFrom(r.findIdleEnd())
 		}
 	case state.isPostponed && !r.isIdle():
@@ -63,14 +63,6 @@ func (r *Replica) findTickFrom(earliest time.Time) time.Time {
 	}
 	tick := r.config.Timing.Tick
 	return earliest.Add(getTimeToNextMultiple(earliest, tick) % tick)
-}
-
-// countSkippedTicks returns how many ticks the replica has skipped before the one at now.
-func (r *Replica) countSkippedTicks(now time.Time) int {
-	if !r.idle.wasPostponed {
-		return 0
-	}
-	return max(0, int(now.Sub(r.idle.regularTick)/r.config.Timing.Tick))
 }
 
 // findIdleEnd returns the time of the next refresh or of the report, whichever is first.

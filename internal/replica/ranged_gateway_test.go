@@ -240,6 +240,7 @@ func TestReplacedPurchaseHoldsNoCoin(t *testing.T) {
 
 func TestRangedPaymentLeavesAnExactOneItsCoin(t *testing.T) {
 	n := startTestNetwork(t, 5, 3)
+	n.fixRounds()
 	behindGap := n.signPurchase(100, func(fields *payment.Payment) { fields.MinSequence = 1 })
 	n.submitPayment(2, behindGap)
 	n.runFor(time.Second)

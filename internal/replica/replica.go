@@ -55,6 +55,7 @@ type Replica struct {
 	prober      *egress.Prober
 	queueDelays admission.Meter
 	waits       admission.Waits // of the latest tick
+
 	reads       *reads.Monitor
 	leases      *snow.Leases
 	detector    *peerhealth.Detector
@@ -101,6 +102,8 @@ type Replica struct {
 	hasHighView bool
 	// votingSince is zero until this start votes.
 	votingSince time.Time
+	// linksQueuedAt is the latest tick in which the statuses had a queue delay.
+	linksQueuedAt time.Time
 	// reportedAt is zero until this start reports the closing epoch.
 	reportedAt time.Time
 	// lastReportOffset is the latest measurement of measureClockOffset, and clockOffset is its result.
@@ -317,7 +320,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	if r.reads.IsIsolated() {
 		r.gateway.ExpireRequests(now)
 	}
-	r.fastPath.TickRounds(now, r.countSkippedTicks(now))
+	r.fastPath.TickRounds(now)
 	if r.isVoting() {
 		r.followSampleView(now)
 	}
@@ -359,13 +362,30 @@ func buildNotReadyReply(submission *gateway.Submission) gateway.Reply {
 
 // TakeOutput implements Machine.
 func (r *Replica) TakeOutput() *Output {
+	if r.conflict == nil && r.ending == nil {
+		r.fastPath.RunInterimStep(r.now)
+	}
 	if r.isVoting() && r.attestor.TakeLateAnswer(r.now) {
 		r.fastPath.LogDecisions()
 		r.attestor.SendOutcomes()
 	}
 	r.moveNextTick()
+	for index, job := range r.output.Jobs {
+		r.output.Jobs[index].Run = func() protocol.Completion { return r.recordCompletionTime(job.Run()) }
+	}
 	r.output.moveTo(&r.taken)
 	return &r.taken
+}
+
+// recordCompletionTime makes complete, which can be nil, an event with a time of its own.
+func (r *Replica) recordCompletionTime(complete protocol.Completion) protocol.Completion {
+	if complete == nil {
+		return nil
+	}
+	return func(now time.Time) {
+		r.now = now
+		complete(now)
+	}
 }
 
 // GetAccount implements Machine.

@@ -78,6 +78,7 @@ func TestPowerLossKeepsEverythingThatWasSent(t *testing.T) {
 
 func TestVoteBlocksItsRivalAfterARestart(t *testing.T) {
 	n := startTestNetwork(t, 5, 1)
+	n.fixRounds()
 	low, high := n.createPayment(2, 1), n.createPayment(2, 2)
 	if slices.Compare(low.ID[:], high.ID[:]) > 0 {
 		low, high = high, low
@@ -88,6 +89,7 @@ func TestVoteBlocksItsRivalAfterARestart(t *testing.T) {
 	for index := range n.replicas {
 		n.startValidator(index)
 	}
+	n.fixRounds()
 	n.deliverToAll(3, 1, *low)
 	n.submitPayment(0, high) // declined: the validator follows
 	n.waitUntil("a voting validator", n.replicas[0].isReady)

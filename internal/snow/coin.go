@@ -125,6 +125,7 @@ func (v *Voter) contestEntries(coin *coinState, first int) {
 		entry := &coin.entries[position]
 		entry.state = v.separateEntry(entry.batch, entry.index)
 		entry.state.coin = coin
+		entry.recordNumbering()
 	}
 	if coin.needsStep = true; !coin.isQueued {
 		coin.isQueued = true

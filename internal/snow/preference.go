@@ -18,11 +18,28 @@ type PreferenceRule struct {
 	// It is off because faulty batchers can then split the votes of every double spend, which takes
 	// seconds to settle. Turn it on only where that does not matter; see journal/preference-rule.md.
 	VotesAtFirstSight bool
+	// VotesInHomeLane does that only with a complete sample, and for a batch that is in the home lane of all its payers. That saves
+	// about 20 ms. It is off because a faulty home batcher can then split votes by itself; see journal/interim-steps.md.
+	VotesInHomeLane bool
 }
 
 // GetDefaultPreference returns the rule that journal/preference-rule.md selects.
 func GetDefaultPreference() PreferenceRule {
 	return PreferenceRule{VotedPercent: 35, PreferredPercent: 65}
+}
+
+// isInHomeLane reports whether the entries of batch need no round for their first vote. A coin has one
+// home lane, so two such entries are rivals only if its batcher forks, or in different epochs.
+func (v *Voter) isInHomeLane(batch *lane.Batch) bool {
+	if !v.config.Preference.VotesInHomeLane || !v.config.Parameters.IsSampleComplete() {
+		return false
+	}
+	for index := range batch.Payments {
+		if batch.Payments[index].GetHomeLane(v.config.LaneCount) != batch.Lane {
+			return false
+		}
+	}
+	return true
 }
 
 // choosePreference returns the rival to prefer among the coin's entries that can still rise, or nil.
@@ -46,6 +63,9 @@ func (v *Voter) choosePreference(coin *coinState) *lane.Payment {
 		rival, rank := entry.getPayment(), 0
 		if rival.IsRanged() { // One lane's run wins all its coins. A mix of two runs can repeat a request.
 			rank = 1 + entry.batch.Lane
+		}
+		if entry.batch.isInHomeLane { // The validators that have got it first have voted for it.
+			rank = -1
 		}
 		if score > bestScore || (score == bestScore && cmp.Or(cmp.Compare(rank, bestRank), bytes.Compare(rival.ID[:], preferred.ID[:])) < 0) {
 			preferred, bestScore, bestRank = rival, score, rank

@@ -32,6 +32,9 @@ func (v *Voter) LogChanges(actions *protocol.Actions) {
 	v.unlogged = v.unlogged[:0]
 }
 
+// HasUnloggedChange reports whether LogChanges would append a record.
+func (v *Voter) HasUnloggedChange() bool { return len(v.unlogged) > 0 }
+
 // HasUnloggedDecision reports whether LogChanges would record a decided entry. Outcomes depend on no other confidence.
 func (v *Voter) HasUnloggedDecision() bool {
 	return slices.ContainsFunc(v.unlogged, func(batch *batchState) bool {

@@ -1,6 +1,7 @@
 package snow
 
 import (
+	"cmp"
 	"slices"
 
 	"voltra.dev/voltra/internal/lane"
@@ -19,13 +20,27 @@ const overtakenTicks = 8
 
 // Step runs the rounds on the answers counted so far. The caller invokes it at most once a tick while it votes.
 // This package counts ticks by these calls, so its durations grow when the rounds wait for a slow network.
-func (v *Voter) Step() { v.stepEpochs(false) }
+func (v *Voter) Step() { v.stepEpochs(stepRound) }
 
 // StepWithoutDecisions is Step, but leaves the batches in their last round to DecideBatches.
 // Nobody waits for a status with their decision, and making their payments final is most of the time of a round.
-func (v *Voter) StepWithoutDecisions() { v.stepEpochs(true) }
+func (v *Voter) StepWithoutDecisions() { v.stepEpochs(stepWithoutDecisions) }
 
-func (v *Voter) stepEpochs(defersDecisions bool) {
+// StepBetweenRounds is Step, but counts as no tick. Its changes count as those of the next Step, so that as many statuses repeat them.
+func (v *Voter) StepBetweenRounds() {
+	v.stepEpochs(stepBetweenRounds)
+	v.tick--
+}
+
+type stepKind uint8
+
+const (
+	stepRound stepKind = iota
+	stepWithoutDecisions
+	stepBetweenRounds
+)
+
+func (v *Voter) stepEpochs(kind stepKind) {
 	v.countInbox()
 	v.inbox.resetBounds()
 	v.tick++
@@ -55,7 +70,7 @@ func (v *Voter) stepEpochs(defersDecisions bool) {
 		for index := range epoch.lanes {
 			chain := &epoch.lanes[index]
 			for _, batch := range chain.batches[chain.firstOpen:] {
-				if batch.isDecisionDeferred = defersDecisions && batch.confidence == v.beta-1 && v.canDecide(batch); !batch.isDecisionDeferred {
+				if batch.isDecisionDeferred = kind == stepWithoutDecisions && batch.confidence == v.beta-1 && v.canDecide(batch); !batch.isDecisionDeferred {
 					v.stepBatch(batch)
 				}
 				if batch.hasNewLock {
@@ -104,7 +119,7 @@ func (v *Voter) stepBatch(batch *batchState) {
 		return
 	}
 	mayRise := !batch.epoch.isFrozen
-	if mayRise && v.config.Preference.VotesAtFirstSight {
+	if mayRise && (v.config.Preference.VotesAtFirstSight || batch.isInHomeLane) {
 		v.voteWithoutRivals(batch)
 	}
 	next := batch.confidence
@@ -122,15 +137,15 @@ func (v *Voter) stepBatch(batch *batchState) {
 			laggingCount, slowest = laggingCount+1, min(slowest, entry.confidence)
 		}
 	}
-	if laggingCount > maxLaggingEntries && batch.heldTicks < maxHeldTicks {
+	if laggingCount > maxLaggingEntries && (batch.heldSinceTick == 0 || v.tick-batch.heldSinceTick < maxHeldTicks) {
 		if slowest <= batch.confidence {
-			batch.heldTicks++
+			batch.heldSinceTick = cmp.Or(batch.heldSinceTick, v.tick)
 			return
 		}
 		next = slowest
 	}
 	if next != batch.confidence {
-		batch.heldTicks = 0
+		batch.heldSinceTick = 0
 		v.raiseBatch(batch, next)
 	}
 }

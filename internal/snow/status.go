@@ -10,7 +10,7 @@ import (
 )
 
 // A status is its kind, three uvarints (the applied checkpoint, the result of encodeProgress,
-// eight times the view of the next checkpoint plus 4 if ObservesOutage plus 2 if IsRefresh plus 1 if IsConfirmed), the clock (4 bytes),
+// 16 times the view of the next checkpoint plus 8 if IsInterim plus 4 if ObservesOutage plus 2 if IsRefresh plus 1 if IsConfirmed), the clock (4 bytes),
 // RepeatMillis (1 byte), ProcessorDelay and LinkDelay (1 byte each), the salt (12 bytes), and then one section for each lane that it covers:
 //
 //	byte      the lane, plus 0x80 for the open epoch, plus 0x40 if the chain hash is omitted
@@ -40,6 +40,8 @@ type StatusHeader struct {
 	ObservesOutage bool
 	// IsRefresh means that the status covers every lane.
 	IsRefresh bool
+	// IsInterim means that the status follows a StepBetweenRounds.
+	IsInterim bool
 	// ClockMillis advances with the sender's time. Only its differences have a meaning.
 	ClockMillis uint32
 	// RepeatMillis is the time before ClockMillis for which the status repeats every new lock.
@@ -93,7 +95,10 @@ type Status struct {
 
 // Encode returns the status as a message.
 func (s *Status) Encode() []byte {
-	flaggedView := uint64(s.View) << 3
+	flaggedView := uint64(s.View) << 4
+	if s.IsInterim {
+		flaggedView += 8
+	}
 	if s.ObservesOutage {
 		flaggedView += 4
 	}
@@ -177,7 +182,7 @@ func readStatusHeader(reader *wire.Reader) StatusHeader {
 	repeatMillis, processorUnits, linkUnits := reader.ReadUint8(), reader.ReadUint8(), reader.ReadUint8()
 	reader.ReadInto(salt[:])
 	return StatusHeader{
-		Applied: applied, HighestCertificate: applied + lead, LockRank: lockRank, View: uint32(flaggedView >> 3), ObservesOutage: flaggedView&4 != 0,
+		Applied: applied, HighestCertificate: applied + lead, LockRank: lockRank, View: uint32(flaggedView >> 4), IsInterim: flaggedView&8 != 0, ObservesOutage: flaggedView&4 != 0,
 		IsConfirmed: flaggedView&1 != 0, IsRefresh: flaggedView&2 != 0, ClockMillis: binary.BigEndian.Uint32(clock[:]), RepeatMillis: repeatMillis, Salt: salt,
 		ProcessorDelay: time.Duration(processorUnits) * queueDelayUnit, LinkDelay: time.Duration(linkUnits) * queueDelayUnit,
 	}

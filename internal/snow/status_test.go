@@ -77,7 +77,7 @@ func TestTallyEqualsTheNaiveCount(t *testing.T) {
 
 func TestStatusRoundTrips(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	status := &Status{StatusHeader: StatusHeader{Applied: 300, HighestCertificate: 301, View: 2, IsConfirmed: true, IsRefresh: true, ClockMillis: 1 << 31, RepeatMillis: 150, ProcessorDelay: 3 * queueDelayUnit, LinkDelay: 255 * queueDelayUnit, Salt: Salt{1, 11: 2}}}
+	status := &Status{StatusHeader: StatusHeader{Applied: 300, HighestCertificate: 301, View: 2, IsConfirmed: true, IsRefresh: true, IsInterim: true, ClockMillis: 1 << 31, RepeatMillis: 150, ProcessorDelay: 3 * queueDelayUnit, LinkDelay: 255 * queueDelayUnit, Salt: Salt{1, 11: 2}}}
 	for laneIndex := range 6 {
 		section := LaneStatus{Epoch: 301 + uint64(laneIndex%2), Lane: laneIndex, ChainHash: SaltedHash{byte(laneIndex)}, Claims: make([]Claim, 40), LockCorrection: 20 * (laneIndex - 3)}
 		if laneIndex%3 == 2 {

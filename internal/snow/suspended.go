@@ -13,7 +13,9 @@ func (v *Voter) suspendEntry(batch *batchState, index int) {
 	v.setConfidence(batch, entry, None)
 	entry.isOpposed, batch.hasOpposed = true, true
 	v.closeIfRival(batch, index) // R15
-	v.suspended = append(v.suspended, coinEntry{batch: batch, index: index, state: entry})
+	suspended := coinEntry{batch: batch, index: index, state: entry}
+	suspended.recordNumbering()
+	v.suspended = append(v.suspended, suspended)
 }
 
 // resumeEntries reviews the suspended entries in their order of arrival.

@@ -15,6 +15,7 @@ import (
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/lab/workload"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/replica"
 )
 
 // getLyingConfig returns a short run with double spends. Every validator has a lane, so the liars are batchers.
@@ -55,6 +56,17 @@ func listHonest(config Config) (honest []protocol.ValidatorIndex) {
 	return honest
 }
 
+// expectContestedBeforeOutcomes runs config with fixed rounds. Interim steps settle most conflicts within adversary.ShopDelay.
+func expectContestedBeforeOutcomes(t *testing.T, config Config) {
+	t.Helper()
+	config.EditTiming = func(timing *replica.Timing) { timing.HasFixedRounds = true }
+	result := runSuccessfully(t, config)
+	expectEveryOutcome(t, result)
+	if result.ContestedLatency.Count == 0 || result.ContestedLatency.P50 >= result.ConflictLatency.P50 {
+		t.Fatalf("terminals did not see contested before the outcomes:\n%s", result.FormatText())
+	}
+}
+
 func TestLyingModes(t *testing.T) {
 	for _, mode := range scenario.FaultyModes {
 		for seed := uint64(0); adversary.IsLyingMode(mode) && seed < 8; seed++ {
@@ -66,8 +78,8 @@ func TestLyingModes(t *testing.T) {
 				if adversary.SplitsRivals(mode) && result.Conflicts.Contested == 0 {
 					t.Fatalf("no rivals reached the vote:\n%s", result.FormatText())
 				}
-				if adversary.SplitsRivals(mode) && (result.ContestedLatency.Count == 0 || result.ContestedLatency.P50 >= result.ConflictLatency.P50) {
-					t.Fatalf("terminals did not see contested before the outcomes:\n%s", result.FormatText())
+				if adversary.SplitsRivals(mode) {
+					expectContestedBeforeOutcomes(t, config)
 				}
 				config.Faults = GenerateFaults(config, 2)
 				runSuccessfully(t, config)

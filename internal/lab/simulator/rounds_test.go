@@ -15,6 +15,7 @@ func TestRoundsFollowADelayJustOverTheTick(t *testing.T) {
 		config := GetSmallConfig(1, 40)
 		config.WalletCount, config.Rate, config.Seconds, config.DoubleSpendPercent = 2000, 200, 3, 0
 		config.Faulty, config.DefersStatuses, config.Faults = scenario.FaultySilent, defersStatuses, parseFaults(t, "reorder,delay=45ms")
+		config.EditTiming = func(timing *replica.Timing) { timing.HasFixedRounds = true } // Interim steps would run in both variants.
 		return runSuccessfully(t, config)
 	}
 	if onArrival, atTicks := runWithDelay(false).Latency.P50, runWithDelay(true).Latency.P50; onArrival > atTicks*0.85 {
