@@ -84,7 +84,7 @@ func (e *Engine) sealBatch(now time.Time) {
 		epoch.ownPayments[batch.Hash] = payments
 		e.lanes.ownBudget.Charge(now, batch.Sealed)
 		e.lanes.packedAt, e.lanes.paymentBytes = now, float64(len(batch.Encoded))/float64(max(len(payments), 1))
-		e.config.Actions.Messages = append(e.config.Actions.Messages, e.EncodeBatch(batch)...)
+		e.broadcastBatch(batch)
 		e.AddVerifiedBatch(batch)
 	})
 }
@@ -110,6 +110,16 @@ func (e *Engine) repeatLeftOutBatches(now time.Time) {
 func (e *Engine) canExtendChain(epoch *Epoch, laneIndex int) bool {
 	return e.FindEpoch(epoch.number) != nil && epoch.number >= e.env.GetPermissions().FirstOwnEpoch && !e.voter.IsFrozen(epoch.number) &&
 		!e.voter.HoldsRivals(epoch.number, laneIndex) && len(epoch.lanes[laneIndex].chain.GetBatches()) < epoch.rules.MaxEpochBatches
+}
+
+// broadcastBatch sends a batch of this validator. If that is one shard and its copy, which would share a datagram and so
+// its loss, the copy joins the next status.
+func (e *Engine) broadcastBatch(batch *lane.Batch) {
+	messages := e.EncodeBatch(batch)
+	if len(messages) == 2 && 2*len(messages[1].Payload) < e.config.MaxMessageBytes {
+		messages, e.lanes.shardCopies = messages[:1], append(e.lanes.shardCopies, messages[1])
+	}
+	e.config.Actions.Messages = append(e.config.Actions.Messages, messages...)
 }
 
 // EncodeBatch returns the first hop of a batch's broadcast.

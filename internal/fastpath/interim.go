@@ -13,8 +13,10 @@ const (
 	MaxStatusesPerSecond = 2450
 	// minStepInterval limits the fsyncs of the smallest networks.
 	minStepInterval = 4 * time.Millisecond
-	// stepBurstCount steps can follow each other at once, so that a single payment waits for no interval.
+	// stepBurstCount statuses can follow each other at once, so that a single payment waits for no interval.
 	stepBurstCount = 4
+	// stepsPerStatus is how many steps can run in the interval of one status.
+	stepsPerStatus = 4
 )
 
 type interimState struct {
@@ -26,8 +28,20 @@ type interimState struct {
 	awaitsOwnStatus bool
 	// hasForward means that a forward has arrived since the last own batch.
 	hasForward bool
-	// budgetEmptyAt is the time at which the token bucket of the statuses is empty.
-	budgetEmptyAt time.Time
+	// steps also counts those that change nothing, which any status of a faulty validator can cause.
+	statuses, steps tokenBucket
+}
+
+// tokenBucket earns a token in each interval. Its zero value is full.
+type tokenBucket struct{ emptyAt time.Time }
+
+func (b *tokenBucket) isOverdrawn(now time.Time) bool { return now.Before(b.emptyAt) }
+
+func (b *tokenBucket) takeToken(now time.Time, interval time.Duration, burstCount int) {
+	if fullAt := now.Add(-time.Duration(burstCount) * interval); b.emptyAt.Before(fullAt) {
+		b.emptyAt = fullAt
+	}
+	b.emptyAt = b.emptyAt.Add(interval)
 }
 
 func computeStepInterval(sampleSize int) time.Duration {
@@ -46,11 +60,8 @@ func (e *Engine) planInterimSteps() {
 }
 
 func (e *Engine) chargeStatus(now time.Time) {
-	state, interval := &e.interim, computeStepInterval(e.config.Members.Parameters.SampleSize)
-	if fullAt := now.Add(-stepBurstCount * interval); state.budgetEmptyAt.Before(fullAt) {
-		state.budgetEmptyAt = fullAt
-	}
-	state.budgetEmptyAt, state.awaitsOwnStatus = state.budgetEmptyAt.Add(interval), true
+	e.interim.statuses.takeToken(now, computeStepInterval(e.config.Members.Parameters.SampleSize), stepBurstCount)
+	e.interim.awaitsOwnStatus = true
 }
 
 // RunInterimStep follows all input that was ready. The step and the batch that it permits need no timer:
@@ -63,9 +74,11 @@ func (e *Engine) RunInterimStep(now time.Time) {
 	if state.hasForward && e.hasBatchesToSpare() {
 		e.sealBatch(now)
 	}
-	if !state.isDue || state.awaitsOwnStatus || now.Before(state.budgetEmptyAt) {
+	if !state.isDue || state.awaitsOwnStatus || state.statuses.isOverdrawn(now) || state.steps.isOverdrawn(now) {
 		return
 	}
+	sampleSize := e.config.Members.Parameters.SampleSize
+	state.steps.takeToken(now, computeStepInterval(sampleSize)/stepsPerStatus, stepBurstCount*sampleSize)
 	state.isDue = false
 	e.voter.StepBetweenRounds()
 	if len(e.lanes.unlogged) == 0 && !e.voter.HasUnloggedChange() {

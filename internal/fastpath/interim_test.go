@@ -139,3 +139,16 @@ func TestRoundOfALargeNetworkDecidesAfterItsStatusHasLeft(t *testing.T) {
 	require.True(t, f.Voter.ListEntries(nil, candidate)[0].IsDecided)
 	require.Equal(t, []wire.RecordKind{wire.RecordConfidence}, listKinds(f.Actions.Records))
 }
+
+func TestStatusesThatChangeNothingCauseFewSteps(t *testing.T) {
+	f := newFixture(t)
+	f.startInterimSteps()
+	stepCount := 0
+	for range 1000 {
+		f.HandleMessage(f.Now, 1, (&snow.Status{}).Encode())
+		if f.RunInterimStep(f.Now); !f.interim.isDue {
+			stepCount++
+		}
+	}
+	require.Equal(t, stepBurstCount*f.Members.Parameters.SampleSize+1, stepCount)
+}

@@ -23,6 +23,8 @@ type laneState struct {
 	unlogged      []*lane.Batch
 	packedAt      time.Time
 	voidsPackedAt time.Time
+	// shardCopies wait for the next status.
+	shardCopies []protocol.Message
 	// ownBudget paces this validator's own batches.
 	ownBudget *lane.Budget
 	// wasBatchFull and paymentBytes, the encoded size per payment, describe the last own batch.

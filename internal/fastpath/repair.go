@@ -58,7 +58,8 @@ func (e *Engine) pullMissingBatches() {
 		live := &e.FindEpoch(gap.Epoch).lanes[gap.Lane]
 		holders := slices.DeleteFunc(gap.Holders, func(holder protocol.ValidatorIndex) bool { return e.env.IsFaulty(holder) })
 		held := live.chain.Find(gap.Height)
-		if live.isEnded || len(live.verifying) > 0 || (held != nil && live.chain.GetForkProof() != nil) {
+		isVerifying := slices.ContainsFunc(live.verifying, func(check *batchCheck) bool { return check.sealed.Height <= gap.Height })
+		if live.isEnded || isVerifying || (held != nil && live.chain.GetForkProof() != nil) {
 			continue
 		}
 		live.pulledLength = max(live.pulledLength, gap.Length)

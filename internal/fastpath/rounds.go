@@ -183,6 +183,7 @@ func (e *Engine) finishRound(now time.Time) {
 
 // sendStatus answers every lease. The status waits for the confidences behind it to be durable (R4).
 func (e *Engine) sendStatus(now time.Time, isRound bool) (isSent bool) {
+	e.config.Actions.SyncedMessages, e.lanes.shardCopies = append(e.config.Actions.SyncedMessages, e.lanes.shardCopies...), nil
 	isRefresh := isRound && e.isRefreshDue(now)
 	header := e.env.BuildStatusHeader(now)
 	header.IsRefresh, header.Salt, header.RepeatMillis = isRefresh, e.drawSalt(), e.rounds.measureRepeatWindow(now, isRound)

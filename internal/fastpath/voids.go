@@ -36,7 +36,7 @@ func (e *Engine) packVoids(now time.Time, epoch *Epoch) {
 		if e.canExtendChain(epoch, laneIndex) {
 			batch := lane.SealVoids(epoch.rules.NetworkID, e.config.Keyring, epoch.GetNextHeader(laneIndex), voids)
 			e.lanes.ownBudget.Charge(now, batch.Sealed)
-			e.config.Actions.Messages = append(e.config.Actions.Messages, e.EncodeBatch(batch)...)
+			e.broadcastBatch(batch)
 			e.AddVerifiedBatch(batch)
 		}
 	})
