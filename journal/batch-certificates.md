@@ -24,6 +24,9 @@ A slow network caused hedges, and each hedge [another collection](processor-slac
 Bytes and processor time are unchanged, at 3.2 MB/s and 0.53 core. A reply has about 19 kB instead of 14, and a terminal verifies about 206 signatures instead of 61.
 With `--slowdown 2.1` and seed 3, c3ac828 congests: the median is 2.6 s, and 9% have no outcome. Proofs then take 386 datagrams a second.
 
+Statements cost the same at any load. 2,000 simulated validators with `mixed-basic`, 300 checkouts/s for 1.5 s and no machine queues each sent 151 statements a second and 6 other datagrams of proofs. A certificate followed the outcome by 35 / 69 ms (p50 / p99).
+That run ended one checkpoint short of convergence in the 3 s that it allowed.
+
 *Wrong guess:* a first comparison showed a median of 1,780 against 1,440 ms. Its two runs were 15 minutes of other changes apart, and its baseline still sent statements.
 
 **With 130 validators, certificates win nothing clear.** Attestations there share the datagrams of statuses, and a gateway asks the nearest attestors.
