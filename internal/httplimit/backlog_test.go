@@ -86,7 +86,7 @@ func TestBacklogOfAPauseIsNoSaturation(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(nil)
 			connection, remote := newHTTP2Pipe()
-			go func() { _, _ = remote.Write(make([]byte, 10*connection.reader.Size())) }()
+			go func() { _, _ = remote.Write(make([]byte, 12*connection.reader.Size())) }()
 			var meter admission.Meter
 			for index := range 10 {
 				var waits admission.Waits
@@ -103,9 +103,13 @@ func TestBacklogOfAPauseIsNoSaturation(t *testing.T) {
 				}
 			}
 			for range 2 {
+				time.Sleep(pause)
+				_, err := io.ReadFull(connection, make([]byte, connection.reader.Size()))
+				require.NoError(t, err)
 				meter.RecordTick(time.Now(), admission.Waits{Scheduling: pause}, nil)
 			}
 			require.True(t, meter.HasBacklog(), "backlog that does not drain")
+			expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusTooManyRequests, "overloaded")
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -109,4 +110,25 @@ func TestInterceptedSubmissionsAreChargedToThePaymentQuota(t *testing.T) {
 		body := fetchAnswer(t, server, http.MethodPost, submitPath, http.Header{}, nil).body
 		require.Contains(t, body, []string{"overloaded", "rate_limited"}[index/quotaSize])
 	}
+}
+
+func TestEachEventReachesAnIdleClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(nil)
+		f.config.ServeAdmitted = func(_ http.ResponseWriter, request *http.Request) {
+			for index := range byte(3) {
+				time.Sleep(time.Minute)
+				require.NoError(t, WriteEvent(request.Context(), []byte{index}))
+			}
+		}
+		startTime := time.Now()
+		response, err := f.startPipeServer(t, true).Get("http://validator/events")
+		require.NoError(t, err)
+		for index := range time.Duration(3) {
+			_, err := io.ReadFull(response.Body, make([]byte, 1))
+			require.NoError(t, err)
+			require.Equal(t, (index+1)*time.Minute, time.Since(startTime))
+		}
+		require.NoError(t, response.Body.Close())
+	})
 }

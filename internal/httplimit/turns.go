@@ -4,18 +4,15 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
-
-	"voltra.dev/voltra/internal/admission"
 )
-
-// maxStepTime is the most that one step counts toward a backlog. So a pause of the process, of any length, is none.
-const maxStepTime = admission.MinRetryAfter
 
 // turnQueue gives new requests the lowest priority, which the Go scheduler lacks. The connections with input wait in it,
 // and only one of them in the run queue. So votes and admitted requests wait for one buffer of input, and not for one of each connection.
 type turnQueue struct {
 	// holder has an element while a connection is in the run queue.
 	holder chan struct{}
+	// pauses belongs to the holder.
+	pauses pauseFilter
 	// clock is the sum of the holders' times in the run queue, as a time.Duration.
 	clock atomic.Int64
 	// latestWait is the result of the latest awaitTurn, until Limiter.TakeLoad.
@@ -31,7 +28,7 @@ func (q *turnQueue) awaitTurn() (waitTime time.Duration) {
 	defer func() { <-q.holder }()
 	startTime := time.Now()
 	runtime.Gosched()
-	waitTime = time.Duration(q.clock.Add(int64(min(time.Since(startTime), maxStepTime))) - arrivalClock)
+	waitTime = time.Duration(q.clock.Add(int64(q.pauses.measureStep(startTime, time.Now()))) - arrivalClock)
 	q.latestWait.Store(int64(waitTime))
 	return waitTime
 }
