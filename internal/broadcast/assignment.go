@@ -34,9 +34,10 @@ func UsesSamples(validatorCount, sampleSize, laneCount int) bool {
 	return sampleSize < validatorCount && sampleSize >= minLaneMemberCount*laneCount
 }
 
-// chooseMaxDataCount returns the most data shards that the members of a lane deliver within maxDecodeFailureRate.
-func chooseMaxDataCount(laneMemberCount int) int {
-	logLossRate := math.Log(getRelayedLossRate(faultyRelayShare))
+// chooseDataCount returns the most data shards that the members of a lane deliver within maxDecodeFailureRate.
+// silentShare includes the faulty relays, because pulls cover the rare case of both.
+func chooseDataCount(laneMemberCount int, silentShare float64) int {
+	logLossRate := math.Log(getRelayedLossRate(min(max(silentShare, faultyRelayShare), maxFailedRelayShare)))
 	return sort.Search(min(laneMemberCount, maxSampleShardCount/2), func(dataCount int) bool {
 		return params.LogBinomialTail(laneMemberCount, logLossRate, laneMemberCount-dataCount) > math.Log(maxDecodeFailureRate)
 	})

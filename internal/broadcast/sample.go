@@ -41,9 +41,12 @@ type SampleConfig struct {
 //
 // The root has no signature. The transport authenticates both hops, and the batch has a signature of its own.
 type SampleRoute struct {
-	config                   SampleConfig
-	shardCount, maxDataCount int
-	tables                   [2]*relayTable // by parity of the rotation
+	config     SampleConfig
+	shardCount int
+	// These are results of chooseDataCount: for the most failed relays, for the usual share, and for the share of SetSilentShare.
+	minDataCount, maxDataCount, ownDataCount int
+	silentShare                              float64
+	tables                                   [2]*relayTable // by parity of the rotation
 
 	// assignments holds the roles in the samples of Self and of the subscribers, by parity of the epoch.
 	assignments  map[protocol.ValidatorIndex]*[2]assignment
@@ -66,7 +69,7 @@ type laneKey struct {
 	lane  int
 }
 
-// sampleShard is a message: its kind, the header (epoch, topic index, payload size), the shard index, the data and the path.
+// sampleShard is a message: its kind, the header (epoch, topic index, payload size, data count), the shard index, the data and the path.
 type sampleShard struct {
 	topic  Topic
 	layout layout
@@ -78,23 +81,38 @@ type sampleShard struct {
 
 // NewSampleRoute returns a SampleRoute for sizes that UsesSamples accepts.
 func NewSampleRoute(config SampleConfig) *SampleRoute {
+	memberCount := config.SampleSize / config.LaneCount
+	maxDataCount := chooseDataCount(memberCount, 0)
 	return &SampleRoute{
-		config: config, maxDataCount: chooseMaxDataCount(config.SampleSize / config.LaneCount),
+		config: config, minDataCount: chooseDataCount(memberCount, 1), maxDataCount: maxDataCount, ownDataCount: maxDataCount,
 		shardCount:  min(maxSampleShardCount, min(2, config.LaneCount)*config.ValidatorCount/config.LaneCount),
 		assignments: map[protocol.ValidatorIndex]*[2]assignment{}, lanes: map[laneKey]*sampleLane{}, deferredShards: newDeferredShards(),
 		relayedBytes: peerbudget.New(config.RelayLimits),
 	}
 }
 
-func (r *SampleRoute) getLayout(payloadSize int) layout {
-	dataCount := max(1, min(divideUp(payloadSize, minSampleShardBytes), r.maxDataCount))
+// SetSilentShare sizes the code of the next batches of this validator for a share of absent relays. Without that, the same
+// subscribers would fail to decode every batch of a lane, and a quorum would wait for their pulls.
+func (r *SampleRoute) SetSilentShare(silentShare float64) {
+	if silentShare != r.silentShare {
+		r.silentShare, r.ownDataCount = silentShare, chooseDataCount(r.config.SampleSize/r.config.LaneCount, silentShare)
+	}
+}
+
+// limitDataCount returns the data count of a payload whose code has at most maxDataCount data shards.
+func limitDataCount(payloadSize, maxDataCount int) int {
+	return max(1, min(divideUp(payloadSize, minSampleShardBytes), maxDataCount))
+}
+
+func (r *SampleRoute) getLayout(payloadSize, maxDataCount int) layout {
+	dataCount := limitDataCount(payloadSize, maxDataCount)
 	return layout{payloadSize: uint32(payloadSize), stripeCount: 1, dataCount: uint8(dataCount), parityCount: uint8(r.shardCount - dataCount), isCauchy: true}
 }
 
 // CountPayloadBytes returns the size of the largest batch whose shard messages have at most messageBytes.
 func (r *SampleRoute) CountPayloadBytes(messageBytes int) int {
-	const prefixBytes = 1 + 3 + 3 + 3 + 1 // kind, epoch, topic index, payload size and shard index
-	return max(0, messageBytes-prefixBytes-getTreeDepth(r.shardCount)*nodeBytes) * r.maxDataCount
+	const prefixBytes = 1 + 3 + 3 + 3 + 1 + 1 // kind, epoch, topic index, payload size, data count and shard index
+	return max(0, messageBytes-prefixBytes-getTreeDepth(r.shardCount)*nodeBytes) * r.ownDataCount
 }
 
 func (r *SampleRoute) getTable(epoch uint64) *relayTable {
@@ -131,10 +149,10 @@ func (r *SampleRoute) getAssignment(validator protocol.ValidatorIndex, epoch uin
 
 // Encode returns the messages that give the relays their shards of a batch. The caller queues them.
 func (r *SampleRoute) Encode(topic Topic, payload []byte) []protocol.Message {
-	code := r.getLayout(len(payload))
+	code := r.getLayout(len(payload), r.ownDataCount)
 	data := make([]byte, code.countDataBytes())
 	copy(data, payload)
-	prefix := wire.NewMessage(wire.KindLaneShard, topic.Epoch, uint64(topic.Index), uint64(len(payload)))
+	prefix := wire.NewMessage(wire.KindLaneShard, topic.Epoch, uint64(topic.Index), uint64(len(payload)), uint64(code.dataCount))
 	size := len(prefix) + 1 + code.getShardSize() + getTreeDepth(r.shardCount)*nodeBytes
 	messages, leaves := make([]protocol.Message, r.shardCount), make([]treeNode, r.shardCount)
 	for index, shardData := range encodeShards(code, data) {
@@ -151,7 +169,11 @@ func (r *SampleRoute) Encode(topic Topic, payload []byte) []protocol.Message {
 func (r *SampleRoute) decodeShard(message []byte) (s sampleShard, isValid bool) {
 	reader := wire.NewReader(message[1:])
 	s.topic = Topic{Kind: TopicBatch, Epoch: reader.ReadUvarint(), Index: uint32(reader.ReadInt(r.config.LaneCount<<16 - 1))}
-	s.layout = r.getLayout(reader.ReadInt(MaxPayloadBytes))
+	payloadSize, dataCount := reader.ReadInt(MaxPayloadBytes), reader.ReadInt(r.maxDataCount)
+	// Only one value of the field is valid for each layout.
+	if s.layout = r.getLayout(payloadSize, max(dataCount, r.minDataCount)); int(s.layout.dataCount) != dataCount {
+		return s, false
+	}
 	s.message, s.header = message, message[1:len(message)-reader.CountRemaining()]
 	s.index, s.data = int(reader.ReadUint8()), reader.ReadFixed(s.layout.getShardSize())
 	s.path = reader.ReadFixed(getTreeDepth(r.shardCount) * nodeBytes)
@@ -213,7 +235,9 @@ func (r *SampleRoute) SendShards() {
 		if r.relayedBytes.GetAvailable(s.origin) == 0 || r.config.IsPaused(s.topic.GetLane(), s.origin) {
 			return false
 		}
-		r.relayedBytes.Charge(s.origin, int(s.layout.payloadSize))
+		// More parity makes each shard larger.
+		payloadSize := int(s.layout.payloadSize)
+		r.relayedBytes.Charge(s.origin, payloadSize*limitDataCount(payloadSize, r.maxDataCount)/int(s.layout.dataCount))
 		laneIndex, subscribers := s.topic.GetLane(), r.config.ListSubscribers(s.topic.Epoch)
 		receivers := make([]protocol.ValidatorIndex, 0, len(subscribers)*5/8)
 		for _, subscriber := range subscribers {

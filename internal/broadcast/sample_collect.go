@@ -26,7 +26,7 @@ type sampleCollector struct {
 // sampleCandidate holds the shards of one root. A root covers the header, so they have one layout.
 type sampleCandidate struct {
 	root      treeNode
-	size      uint32
+	layout    layout
 	shards    []indexedShard
 	positions []int
 }
@@ -47,10 +47,10 @@ func (r *SampleRoute) collectShard(now time.Time, origin, from protocol.Validato
 	}
 	collector.senders.addIndex(position)
 	root := computeRoot(s.header, hashLeaf(s.message[1:len(s.message)-len(s.path)]), s.index, s.path)
-	index := slices.IndexFunc(collector.candidates, func(known sampleCandidate) bool { return known.root == root && known.size == s.layout.payloadSize })
+	index := slices.IndexFunc(collector.candidates, func(known sampleCandidate) bool { return known.root == root && known.layout == s.layout })
 	if index < 0 {
 		index = len(collector.candidates)
-		collector.candidates = append(collector.candidates, sampleCandidate{root: root, size: s.layout.payloadSize})
+		collector.candidates = append(collector.candidates, sampleCandidate{root: root, layout: s.layout})
 	}
 	candidate := &collector.candidates[index]
 	if slices.ContainsFunc(candidate.shards, func(held indexedShard) bool { return held.index == s.index }) {

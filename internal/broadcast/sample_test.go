@@ -120,7 +120,7 @@ func (n *sampleNetwork) countDeliveries() (genuineCount, forgedCount int) {
 }
 
 func TestEveryLaneGetsAnEqualShareOfASample(t *testing.T) {
-	require.Equal(t, 13, chooseMaxDataCount(196/sampleLaneCount))
+	require.Equal(t, 13, chooseDataCount(196/sampleLaneCount, 0))
 	random := rand.New(rand.NewPCG(3, 4))
 	for rotation := range uint64(10) {
 		table := newRelayTable(payment.NetworkID{1}, rotation, 2000, sampleLaneCount, maxSampleShardCount)
@@ -258,4 +258,44 @@ func TestShardsOfAPausedLaneAreRelayedAfterThePause(t *testing.T) {
 	n.runRound()
 	genuineCount, _ := n.countDeliveries()
 	require.Equal(t, 199, genuineCount)
+}
+
+func TestCodeFollowsTheSilentShareOfItsBatcher(t *testing.T) {
+	countDeliveries := func(silentShare float64) int {
+		n := newSampleNetwork(500, 201, generatePayload(1, 9000))
+		n.transmit = func(from protocol.ValidatorIndex, message []byte) []byte {
+			if from%100 < 38 {
+				return nil
+			}
+			return message
+		}
+		n.validators[testBatcher].SetSilentShare(silentShare)
+		n.sendFirstHop(testBatcher, testTopic, n.genuine)
+		n.runRound()
+		genuineCount, _ := n.countDeliveries()
+		return genuineCount
+	}
+	require.Less(t, countDeliveries(0), 475)
+	require.GreaterOrEqual(t, countDeliveries(0.38), 495)
+}
+
+func TestParityIsLimitedAndChargedToItsBatcher(t *testing.T) {
+	const roundCount = 40
+	countRelayedShards := func(setCode func(batcher *SampleRoute)) (shardCount int) {
+		n := newSampleNetwork(200, 119, nil)
+		n.transmit = func(protocol.ValidatorIndex, []byte) []byte { return nil }
+		setCode(n.validators[testBatcher].SampleRoute)
+		for height := range uint32(roundCount) {
+			n.sendFirstHop(testBatcher, Topic{Kind: TopicBatch, Epoch: 7, Index: height}, make([]byte, 4*testRoundBytes))
+		}
+		for range roundCount {
+			shardCount += n.runRound()
+		}
+		return shardCount
+	}
+	require.Equal(t, []int{6, 3}, []int{chooseDataCount(119/sampleLaneCount, 0), chooseDataCount(119/sampleLaneCount, 1)})
+	require.Equal(t, roundCount/4, countRelayedShards(func(*SampleRoute) {}))
+	require.Equal(t, roundCount/8, countRelayedShards(func(batcher *SampleRoute) { batcher.SetSilentShare(1) }))
+	require.Zero(t, countRelayedShards(func(batcher *SampleRoute) { batcher.ownDataCount = batcher.minDataCount - 1 }))
+	require.Zero(t, countRelayedShards(func(batcher *SampleRoute) { batcher.ownDataCount = batcher.maxDataCount + 1 }))
 }

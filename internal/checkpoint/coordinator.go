@@ -41,6 +41,8 @@ type Sample interface {
 	IsResponsiveMember(peer protocol.ValidatorIndex) bool
 	// IsOutage reports whether more of the sample is silent than a faulty fifth usually is. Payments then wait for checkpoints.
 	IsOutage() bool
+	// IsOutageStarting reports whether many members seem to have stopped just now. GetSilentShare shows that a second later.
+	IsOutageStarting() bool
 	// GetSuspectedDuration returns the time since the last status of a suspected member, and 0 for any other peer.
 	GetSuspectedDuration(peer protocol.ValidatorIndex) time.Duration
 	// ProbePeer reports whether peer has answered no request for timeout. It sends those while it is called in each tick.

@@ -189,6 +189,9 @@ func (c *Coordinator) broadcastCertificate(topicKind uint8, certificate *agreeme
 func (c *Coordinator) broadcastPayload(topicKind uint8, view uint32, payload []byte, queue *[]protocol.Message) {
 	const sharePerView = 0.05
 	silentShare := c.config.Sample.GetSilentShare() + sharePerView*float64(view)
+	if c.config.Sample.IsOutageStarting() {
+		silentShare = 1
+	}
 	c.startJob(func() protocol.Completion {
 		messages := c.config.EncodeBroadcast(broadcast.Topic{Kind: topicKind, Epoch: c.epoch, Index: view}, payload, silentShare)
 		return func(time.Time) { *queue = append(*queue, messages...) }

@@ -131,6 +131,8 @@ func (s testSample) GetSilentShare() float64 { return s.silentShare }
 
 func (s testSample) IsOutage() bool { return s.silentShare >= 0.24 }
 
+func (testSample) IsOutageStarting() bool { return false }
+
 func (s testSample) GetSuspectedDuration(protocol.ValidatorIndex) time.Duration {
 	return s.suspectedDuration
 }

@@ -53,9 +53,10 @@ func (e *Engine) isGracePeriodOver(now time.Time, progress snow.Progress) bool {
 		closing := e.epochs[0] // Only checkpoints finalize payments, so they run back to back.
 		return age >= stalledGracePeriod || !closing.awaitsVoids && !closing.endedAt.IsZero() && now.Sub(closing.endedAt) >= stalledGracePeriod
 	}
-	// Only a checkpoint settles a split vote. Honest batchers have left the closing epoch after half of the grace period.
-	isSplit := progress.HasSplitVote && progress.IsClosingDecided && progress.ClosingIdleTicks >= splitSettleTicks
-	if isSplit && age >= e.getGracePeriod()/2 {
+	// Only a checkpoint settles a split vote. At the start of an outage, the payments of the open epoch wait for this one and the next,
+	// and a false alarm costs a decided epoch nothing. Honest batchers have left that epoch after half of the grace period.
+	isSplit := progress.HasSplitVote && progress.ClosingIdleTicks >= splitSettleTicks
+	if progress.IsClosingDecided && (isSplit || e.detector.IsOutageStarting()) && age >= e.getGracePeriod()/2 {
 		return true
 	}
 	if e.isBeyondBoundary(e.epochs[1].number) && age >= e.getGracePeriod()+settleTime { // New payments wait, so a faulty batcher must not extend the drain.

@@ -8,6 +8,7 @@ import (
 
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 )
 
@@ -107,4 +108,19 @@ func TestFrozenEpochRetainsALateBatchOutsideItsChain(t *testing.T) {
 	f.RunJobs()
 	require.Empty(t, f.GetClosingLanes().GetChain(1))
 	require.Equal(t, batch.Hash, f.GetClosingLanes().FindReceivedBatch(1, 0).Hash)
+}
+
+func TestStartingOutageEndsOnlyADecidedEpoch(t *testing.T) {
+	f := newFixture(t)
+	halfway := f.epochs[1].openedAt.Add(f.getGracePeriod() / 2)
+	decided := snow.Progress{IsClosingDecided: true, PendingEntryCount: 1}
+	require.False(t, f.isGracePeriodOver(halfway, decided), "without an outage")
+	f.detector.SetMembers([]protocol.ValidatorIndex{0, 1, 2, 3}, []protocol.ValidatorIndex{0, 1, 2, 3})
+	for member, age := range []time.Duration{0, 0, 0, RefreshInterval} {
+		f.detector.RecordStatus(halfway.Add(-age), protocol.ValidatorIndex(member), false)
+	}
+	f.detectFailures(halfway)
+	require.False(t, f.isGracePeriodOver(halfway.Add(-time.Millisecond), decided))
+	require.False(t, f.isGracePeriodOver(halfway, snow.Progress{PendingEntryCount: 1}))
+	require.True(t, f.isGracePeriodOver(halfway, decided))
 }

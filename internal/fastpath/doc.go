@@ -62,7 +62,7 @@
 //   - While confidences in the closing epoch still change, the grace period extends, up to 4 s. A batch that much later
 //     ones have overtaken does not count.
 //   - If only a coin with divided votes is left, the grace period ends early, because only the checkpoint can settle
-//     that coin.
+//     that coin. A decided epoch also ends at the first sign of an outage, so that the open one can follow sooner.
 //   - The rounds stall if batches wait and nothing is decided for a timeout, which follows the peerhealth.Condition:
 //     2 s, twice the usual time of a decision, or in an outage that time. They count as stalled throughout the
 //     condition RoundsFailing. Then no round waits, batchers move at once, and checkpoints run back to back and finalize

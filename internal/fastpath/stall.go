@@ -40,6 +40,12 @@ func (e *Engine) detectFailures(now time.Time) {
 	e.gateway.AvoidBatchers(now.Add(margin), e.detector.IsSuspected)
 	e.detectStalledRounds(now, e.voter.GetProgress())
 	e.detectStoppedLanes(now)
+	if e.sampleRoute != nil {
+		e.sampleRoute.SetSilentShare(e.detector.GetOutageShare())
+	}
+	if e.detector.IsOutageStarting() && !e.rounds.isStalled { // The next round waits for answers that will not come.
+		e.env.DriveCheckpoint(now, e.isGracePeriodOver(now, e.voter.GetProgress()))
+	}
 }
 
 // detectStalledRounds finds out whether batches have waited for getStallTimeout without any decision.

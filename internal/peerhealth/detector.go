@@ -83,7 +83,11 @@ type Detector struct {
 	// The last UpdateCondition has set these fields. isSuspected is by validator.
 	condition                          Condition
 	isSuspected                        []bool
+	suspectedCount                     int
 	hasMajorityContact, observesOutage bool
+	// isOutageStarting lasts for a refresh interval from stoppedAt, the last time of haveMembersStopped.
+	isOutageStarting bool
+	stoppedAt        time.Time
 
 	roundTrip       WindowedMinimum
 	hasNewRoundTrip bool
@@ -163,16 +167,20 @@ func (d *Detector) UpdateCondition(now time.Time, timing Timing) {
 	clear(d.isSuspected)
 	timeout := timing.RefreshInterval + timing.Margin
 	if now.Sub(timing.ExpectedSince) <= timeout {
-		d.condition, d.hasMajorityContact, d.observesOutage = Healthy, false, false
+		d.condition, d.hasMajorityContact, d.observesOutage, d.isOutageStarting = Healthy, false, false, false
 		return
 	}
+	if d.haveMembersStopped(now, timing.Margin) {
+		d.stoppedAt = now
+	}
+	d.isOutageStarting = now.Sub(d.stoppedAt).Abs() <= timing.RefreshInterval
 	suspectedCount, reportCount := d.suspectMembers(now.Sub(d.origin)-timeout, d.findCommonStop(now, timing.Margin))
 	if d.hasMajorityContact = d.getShare(suspectedCount) < majorityShare; !d.hasMajorityContact {
 		// This validator is the likely cause, so it suspects no single member, and counts only the unresponsive ones.
 		clear(d.isSuspected)
 		suspectedCount, reportCount = len(d.members)-d.CountResponsive(now), 0
 	}
-	d.observesOutage = d.getShare(suspectedCount) >= outageShare
+	d.suspectedCount, d.observesOutage = suspectedCount, d.getShare(suspectedCount) >= outageShare
 	isSamplePartial := !d.parameters.IsSampleComplete()
 	isDegraded, remainingCount := isSamplePartial && d.getShare(suspectedCount) >= degradedShare, len(d.members)-suspectedCount
 	switch {
@@ -230,6 +238,32 @@ func (d *Detector) findCommonStop(now time.Time, margin time.Duration) time.Dura
 		return 0
 	}
 	return limit
+}
+
+// haveMembersStopped reports whether outageShare of the active members are responsive and have sent nothing for timeout, while most have.
+func (d *Detector) haveMembersStopped(now time.Time, timeout time.Duration) bool {
+	activeCount, sentCount, stoppedCount := 0, 0, 0
+	for _, member := range d.members {
+		if d.peers[member].isActive {
+			if activeCount++; d.GetStatusAge(now, member) < timeout {
+				sentCount++
+			} else if d.IsResponsive(now, member) {
+				stoppedCount++
+			}
+		}
+	}
+	return d.getShare(sentCount) > majorityShare && float64(stoppedCount) >= outageShare*float64(activeCount)
+}
+
+// IsOutageStarting is true from about two rounds before IsOutage, until the stopped members are unresponsive. Slow rounds can set it too.
+func (d *Detector) IsOutageStarting() bool { return d.isOutageStarting }
+
+// GetOutageShare returns the suspected share of the sample if the last UpdateCondition found an outage, and otherwise 0.
+func (d *Detector) GetOutageShare() float64 {
+	if !d.IsOutage() {
+		return 0
+	}
+	return d.getShare(d.suspectedCount)
 }
 
 // ObservesOutage reports whether this validator's own sample shows an Outage. The reports of others do not count, so none sustains itself.

@@ -114,3 +114,20 @@ func TestStatusesBeforeTheStartAreNotMissing(t *testing.T) {
 	require.Equal(t, Healthy, f.GetCondition())
 	require.False(t, f.IsSuspected(0))
 }
+
+func TestOutageStartsBeforeItsMembersAreSuspected(t *testing.T) {
+	const interval = 160 * time.Millisecond
+	for silentCount, expected := range map[int]bool{23: false, 24: true, 49: true, 50: false} {
+		f := newFixture(1000)
+		f.runRounds(1, interval, silentCount, 0)
+		require.Equal(t, expected, f.IsOutageStarting(), silentCount)
+		require.False(t, f.IsOutage(), silentCount)
+		require.Zero(t, f.GetOutageShare(), silentCount)
+		f.runRounds(3, interval, 0, 0)
+		require.False(t, f.IsOutageStarting(), "after a false alarm")
+	}
+	f := newFixture(1000)
+	f.runRounds(2*int(ResponseTimeout/interval), interval, 30, 0)
+	require.False(t, f.IsOutageStarting(), "members that are unresponsive")
+	require.Equal(t, 0.3, f.GetOutageShare())
+}
