@@ -208,3 +208,7 @@ The final run was of 8b93da2. [The manual](../docs/reference/benchmarks.md#2000-
 **Question.** With checkouts at 15,000 payments/s, do 2,000 real validators keep every 10 s window under 2 s: with `mixed` from the first payment on, with a flooder, with 30% cut off, and with a fifth crashing?
 One machine cannot answer it. It carries 130 validators at 1,000 payments/s, and the simulator understated the [last congestion](processor-model.md#results), because it models neither wake-up delays nor the machines' tunnel.
 Fewer machines cannot either: a validator's share of the attestations and shards depends on the size, as the first rehearsal showed. The script is first rehearsed on three machines.
+
+It also shows what only 2,000 members can: the load of the aggregators of batch certificates, and whether the proofs fall back to attestations.
+
+**Prediction** for 2a59f4e5, from the reduced simulator with `mixed` and checkouts: p50 1.3 s and p99 1.8 s at 0.53 core with AVX2, and 1.2 s and 1.4 s at 0.42 core with IFMA. Seeds with a flooder had a p99 of 2.2 to 2.5 s, and a cut of 30% misses 2 s.
