@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -28,6 +29,21 @@ func TestRequestWithAChosenAmountIsPaidOnceWhateverTheAmount(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The request ID covers the amount, so the ledger settles each chosen amount separately.
+func TestRequestWithAChosenAmountIsPaidOnceByTwoFiles(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB9", "debit is 900") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		request := newRangedRequest(400, 1)
+		request.MinAmount = 350
+		requirePaid(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), request, false)
+		request.Amount = 500
+		_, _, _ = f.openWallet(t, getWalletPath(t), f.serveHonestly).Send(t.Context(), request)
+		f.requireDebit(t, 400)
+	})
 }
 
 func TestReusableRequestIsPaidEachTimeByAnyFile(t *testing.T) {

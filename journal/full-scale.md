@@ -148,7 +148,7 @@ The cause was underneath: parity for 1% loss failed, and a pulled batch needs al
 
 ## Fourth attempt
 
-With [the fast path](fast-path.md), 1,472-byte datagrams and the same layout. Three clusters and their rehearsals took 977 core-hours. The first two were trials;
+With [the fast path](fast-path.md), 1,472-byte datagrams and the same layout. Three networks and their rehearsals took 977 core-hours. The first two were trials;
 their summaries are in `results/earlier/exploratory/`. Phases are in their order, with p50 / p99 in ms and a tick of 90 ms unless stated.
 
 | Trial | Phases | Prediction of the reduced simulator |

@@ -23,9 +23,9 @@ All were found on paper, the last two by the review.
 
 - **"The same as a lost disk."** A restarted validator ends its old process, but an old key that is cut off runs beside its successor. Its replies could complete a stale test or a read poll that hides later certificates, because those counts have a margin of one.
   Requiring 18 more replies would stop a bare quorum, and a requester with an old image does not know which keys to ignore. So the old key stops early, and nobody counts a validator that is further behind than that.
-- **A later certificate verifies with the old keys,** of which 1,982 are unchanged. A laggard could have stored one with a signature of a removed key, and been marked faulty for serving it.
-- **A laggard's reservation** could reach beyond what the new key claims, with the ack of a faulty old key.
-- **Laggards waited 10 s for each other,** since none counted before it had caught up, and none could store before its test.
+- **A later certificate verifies with the old keys,** of which 1,982 are unchanged. A lagging validator could have stored one with a signature of a removed key, and been marked faulty for serving it.
+- **A lagging validator's reservation** could reach beyond what the new key claims, with the ack of a faulty old key.
+- **Lagging validators waited 10 s for each other,** since none counted before it had caught up, and none could store before its test.
 
 ## Open
 

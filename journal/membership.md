@@ -20,7 +20,7 @@ For terminals, a configuration's hash covers a summary of about 135 bytes. By ar
 
 ## What was wrong at first
 
-- **Every voter could continue.** An image can pass the old configuration's stale test from leavers, liars and laggards, while its key has voted in the next one. So only a validator with all its live votes skips the test. Found on paper.
+- **Every voter could continue.** An image can pass the old configuration's stale test from leavers, liars and lagging validators, while its key has voted in the next one. So only a validator with all its live votes skips the test. Found on paper.
 - **An observer could hide a rollback,** by catching up and then passing by lag. Hence the implied open test. Found on paper.
 - **The leader dropped its replica before the job that broadcasts the certificate had ended.** With real processes, the others then logged the change 300 ms late. The ended replica's messages now still leave.
 - **An observer never chose an image,** because it applied checkpoints before it knew its lag.

@@ -65,6 +65,22 @@ The second row was wrong: the parts are not independent. An account can pay in t
 
 The work is 13.5 core-seconds, so four threads need 3.4 s. The rest is the serial execution, most of it cache misses.
 
+## A soak of 30 minutes
+
+Five validator processes, one of them an archive, took 15,000 payments/s for 30 minutes on 18 shared cores. Payments had created 39 of the 40 million accounts. One validator was killed, and one disk was erased.
+
+| Figure | Result |
+|---|---|
+| Final payments | All 27,004,881 |
+| p50; p99 | 277 ms; 1,636 ms |
+| Windows of 10 s with a p99 over 1 s | **8 of 180.** The worst had 11.2 s, with 429s for slow processors, while other work ran on the machine |
+| The erased validator, at 50 Mbit/s | Voted after 447 s |
+| Disks | Levelled at the cap |
+| Private memory | Rose from 1.5 to 2.3 GiB |
+
+The audit reported 23 violations, which were [a defect of the audit](check-of-wire-version-9.md#missing-receipts-after-a-soak) (fixed by 82ce37fa).
+The soak has not been repeated since the new [HTTP/2 server](http2-server.md) and the changes of admission.
+
 ## Open
 
 - The target of 5 s for a restart is missed by a tenth with a whole interval of ranged payments, and by more just before an image is complete. With 200 million accounts the restore alone takes 11 s. A start with a cold page cache was not measured.

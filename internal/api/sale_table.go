@@ -59,7 +59,7 @@ type saleTable struct {
 	// restored holds the payments from before the start, newest first. It has the generations that applied leaves free.
 	restored saleIndex
 	keys     lane.KeySource // nil while no replica runs
-	// recorded is the latest run of checkpoints whose payments applied and restored have got.
+	// recorded is the latest run of checkpoints whose payments were all added to applied or restored.
 	recorded payment.EpochRange
 }
 

@@ -18,7 +18,7 @@
 // # Gateways
 //
 // A gateway asks when it first sees an entry, and then serves all terminals of that batch from the answer. It asks the two
-// aggregators that were the first to answer its last request, and a third one now and then or after a failure (ranking.go).
+// aggregators that were the first to answer its last request, and a third one for every 16th batch or after a failure (ranking.go).
 // Its timeouts count rounds from its own outcome, so they grow when the network slows. After the first it asks other
 // aggregators for the missing signatures, and after the second it uses attestations (fetcher.go).
 package certifier

@@ -143,7 +143,7 @@ func prefetchCollections(payments []*trackedPayment) {
 	runtime.KeepAlive(loaded)
 }
 
-// ReplaceAttestor tells that a seat has got new keys (R20).
+// ReplaceAttestor records that a seat has new keys (R20).
 func (g *Gateway) ReplaceAttestor(attestor protocol.ValidatorIndex) {
 	g.collector.ReplaceAttestor(attestor)
 }

@@ -24,7 +24,7 @@ func (g *Gateway) recordNewEntry(entry *lane.Payment) {
 	}
 }
 
-// FollowNewEntries asks the attestors of the payments that have got an entry or an observer since the last call or Tick.
+// FollowNewEntries asks the attestors of the payments that have received an entry or an observer since the last call or Tick.
 func (g *Gateway) FollowNewEntries(now time.Time) {
 	if len(g.entered) == 0 {
 		return

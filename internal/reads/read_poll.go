@@ -198,7 +198,7 @@ func (m *Monitor) dropLaggingReplies(poll *readPoll) {
 	}
 }
 
-// DropReplies removes the poll replies of peer, whose seat has got new keys (R20).
+// DropReplies removes the poll replies of peer, whose seat has new keys (R20).
 func (m *Monitor) DropReplies(peer protocol.ValidatorIndex) {
 	for _, poll := range m.readPolls.polls {
 		if poll == nil {

@@ -21,8 +21,8 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// In a handover network, the peer newKeyID replaces oldKeyID. laggardID keeps its key.
-const handoverSeatCount, oldKeyID, laggardID, newKeyID = 12, 2, 5, handoverSeatCount
+// In a handover network, the peer newKeyID replaces oldKeyID. laggingID keeps its key.
+const handoverSeatCount, oldKeyID, laggingID, newKeyID = 12, 2, 5, handoverSeatCount
 
 // startHandoverNetwork returns a small network with partial samples, which has just scheduled a handover. prepareNetwork runs before the request.
 func startHandoverNetwork(t *testing.T, prepareNetwork func(*supervisedNetwork)) *supervisedNetwork {
@@ -117,18 +117,18 @@ func TestHandoverHasNoPauseAndNoEpochWithBothKeys(t *testing.T) {
 func TestValidatorsThatMissAHandoverCatchUp(t *testing.T) {
 	for name, returnHost := range map[string]func(*supervisedNetwork){
 		"cut off":   func(*supervisedNetwork) {},
-		"restarted": func(n *supervisedNetwork) { n.startHost(laggardID) },
-		"erased":    func(n *supervisedNetwork) { n.eraseHost(laggardID) },
+		"restarted": func(n *supervisedNetwork) { n.startHost(laggingID) },
+		"erased":    func(n *supervisedNetwork) { n.eraseHost(laggingID) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := startHandoverNetwork(t, func(n *supervisedNetwork) { n.isolateHost(laggardID) })
+			n := startHandoverNetwork(t, func(n *supervisedNetwork) { n.isolateHost(laggingID) })
 			n.runUntilCheckpoint(n.boundary)
 			n.runUntilVoting(newKeyID)
 			n.runUntilCheckpoint(n.boundary + 6)
 			returnHost(n)
 			n.isLost = nil
-			n.runUntilVoting(laggardID)
-			require.False(t, slices.ContainsFunc(n.hosts[laggardID].GetReplica().peers, func(peer peerState) bool { return peer.isFaulty }))
+			n.runUntilVoting(laggingID)
+			require.False(t, slices.ContainsFunc(n.hosts[laggingID].GetReplica().peers, func(peer peerState) bool { return peer.isFaulty }))
 		})
 	}
 }
@@ -177,10 +177,10 @@ func TestReservationOfAFaultyOldKeyDoesNotBlockItsSuccessor(t *testing.T) {
 func TestCheckpointThatOnlyTheOldKeysVerifyIsNotApplied(t *testing.T) {
 	n := startHandoverNetwork(t, func(*supervisedNetwork) {})
 	n.runUntilCheckpoint(n.boundary - 2)
-	n.isolateHost(laggardID)
+	n.isolateHost(laggingID)
 	n.runUntilCheckpoint(n.boundary + 1)
-	laggard := n.hosts[laggardID].GetReplica()
-	bundle, err := checkpoint.DecodeBundle(laggard.members, nil, n.hosts[0].disk.bundles[n.boundary])
+	laggingReplica := n.hosts[laggingID].GetReplica()
+	bundle, err := checkpoint.DecodeBundle(laggingReplica.members, nil, n.hosts[0].disk.bundles[n.boundary])
 	require.NoError(t, err)
 	forged := *bundle.Certificate
 	forged.Signers, forged.Signatures = nil, nil
@@ -188,15 +188,15 @@ func TestCheckpointThatOnlyTheOldKeysVerifyIsNotApplied(t *testing.T) {
 		signature := keyring.New(getTestSeed(signer), nil).Sign(forged.ComputeDigest(n.genesis.NetworkID, agreement.PhaseCommit))
 		forged.Signers, forged.Signatures = append(forged.Signers, signer), append(forged.Signatures, signature)
 	}
-	laggard.downloader.AddBundle(n.now, &checkpoint.Bundle{Certificate: &forged, Proposal: bundle.Proposal, Batches: bundle.Batches})
+	laggingReplica.downloader.AddBundle(n.now, &checkpoint.Bundle{Certificate: &forged, Proposal: bundle.Proposal, Batches: bundle.Batches})
 	n.isLost = func(next delivery) bool {
-		if next.from == laggardID && n.hosts[laggardID].history.GetLatest().Number == 1 {
-			require.NotEqual(t, forged.Encode(), laggard.downloader.GetCertificateMessage()[min(1, len(laggard.downloader.GetCertificateMessage())):])
+		if next.from == laggingID && n.hosts[laggingID].history.GetLatest().Number == 1 {
+			require.NotEqual(t, forged.Encode(), laggingReplica.downloader.GetCertificateMessage()[min(1, len(laggingReplica.downloader.GetCertificateMessage())):])
 		}
 		return false
 	}
-	n.runUntilVoting(laggardID)
-	stored, err := checkpoint.DecodeBundle(laggard.members, nil, n.hosts[laggardID].disk.bundles[n.boundary])
+	n.runUntilVoting(laggingID)
+	stored, err := checkpoint.DecodeBundle(laggingReplica.members, nil, n.hosts[laggingID].disk.bundles[n.boundary])
 	require.NoError(t, err)
 	next := n.hosts[0].history.GetLatest()
 	require.NoError(t, stored.Certificate.Verify(next.NetworkID, next.Parameters.Quorum, keyring.New([32]byte{}, next.GetPublicKeys())))

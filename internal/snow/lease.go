@@ -164,7 +164,7 @@ func (l *Leases) ExpireGrants(validator protocol.ValidatorIndex) {
 	}
 }
 
-// ReplacePeer drops the leases of validator in both directions, because its seat has got new keys (R20).
+// ReplacePeer drops the leases of validator in both directions, because its seat has new keys (R20).
 func (l *Leases) ReplacePeer(validator protocol.ValidatorIndex) {
 	l.grants[validator] = grant{}
 	clear(l.lessees)
