@@ -27,6 +27,7 @@ These are real processes on a shared machine, with continental delays, 1,472-byt
 | 1, with the change below | 10 | 88 to 112 | 1.62 s | 4.3 s | None |
 
 `membership-large` ran twice on 22 cores at a load average of up to 210, and passed its five boundaries without a safety failure. Both runs failed `latency`, and one `overload`, while validators reported slow disks.
+On 32 quiet cores, at e52ce991, which has the change below, it kept every promise. The worst p99 of a window without a fault was 1.91 s, and new payments were final at most 7.0 s after a fault.
 The same changes in the simulator, with liars and no other fault, had a worst window of 1.38 s.
 
 ## A restart that the quorum needs
