@@ -149,3 +149,26 @@ and 0.36 to 0.42 with `--faulty mixed --double-spend-percent 1`. The figure depe
 and [while it was slower](cpu.md#a-slow-host) 2acd409 took 0.52 to 0.56 with `mixed`, at a p99 of 0.7 to 3.1 s.
 Every validator verifies and executes every payment at any size. A submission costs its gateway about 110 us more ([method](api-cost.md)), so each validator of a small network needs more CPU.
 At the median, attestations add 14 to 24 ms with 96 validators and 30 ms with 288. [operations.md](../docs/operations.md) has the cost of an idle validator.
+
+## 2,000 validators with AVX2 only, at 583932b
+
+This run had 250 machines for validators and 6 for load, no checkouts, seed 3 and continental delays. [`full-avx2-583932b.jsonl`](../results/earlier/full-avx2-583932b.jsonl) has its summaries. The liars are those of [`mixed`](../docs/reference/adversaries.md), and times are in ms.
+
+| Phase, in order | Length | p50 | p99 | No outcome | Load machines' lag, p99 |
+|---|---|---|---|---|---|
+| No faults, half the load | 4 s | 838 | 1,064 | 0 | 23 |
+| 400 liars, with a flooding batcher | 18 s | 4,660 | infinite | 22% | 1,300 |
+| 400 liars, no attestations | 10 s | 3,571 | infinite | 1.7% | 4 |
+| 400 liars | 12 s | infinite | infinite | 52% | 30 |
+| No faults, no attestations, tick of 55 ms | 6 s | 3,062 | infinite | 2.6% | 4 |
+| No faults, no attestations | 6 s | 871 | 1,383 | 0 | 19 |
+| No faults, a quarter of the payers first read their account | 8 s | 2,452 | 5,885 | 0.1% | 700 |
+| No faults, a till waits for each payment | 8 s | infinite | infinite | 64% | 2,100 |
+| 30% cut off | 14 s | infinite | infinite | 64% | 1,600 |
+
+- The phases ran once, on one network, and each inherited the backlog of the one before it.
+- Where the lag is over a second, the row also measures the load machines.
+- The first phase has half the load because three of the six load machines missed the start.
+- The validators were unchanged, but the load generator had a patch for the phases without attestations and with reads.
+- An honest validator used 0.45 to 0.62 cores on average, and the busiest machine was at 92 to 97% of its processors.
+- The checker found no safety violation. In the last phase it compared the snapshot roots, but looked up no outcome again.

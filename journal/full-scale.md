@@ -212,3 +212,20 @@ Fewer machines cannot either: a validator's share of the attestations and shards
 It also shows what only 2,000 members can: the load of the aggregators of batch certificates, and whether the proofs fall back to attestations.
 
 **Prediction** for 2a59f4e5, from the reduced simulator with `mixed` and checkouts: p50 1.3 s and p99 1.8 s at 0.53 core with AVX2, and 1.2 s and 1.4 s at 0.42 core with IFMA. Seeds with a flooder had a p99 of 2.2 to 2.5 s, and a cut of 30% misses 2 s.
+
+**Result: the network collapsed, and the prediction was wrong.** [The manual](../docs/reference/benchmarks.md#machines-with-avx2-only) has the figures. The machines had AVX2 only, and the two networks took about 400 core-hours.
+It is worse than [the run of 583932b](earlier-benchmarks.md#2000-validators-with-avx2-only-at-583932b), whose phases with liars had no checkouts. Its phase with tills and no liars left 64% without an outcome.
+
+| Sign | Predicted | Measured with liars |
+|---|---|---|
+| Round | 111 ms | 160 to 182 ms |
+| Cores per validator | 0.53 | 0.59 to 0.60 |
+| From admission to an entry, median | | 2.8 to 3.1 s |
+| Duplicates among the entries | | 26 to 32%, and 42% in the next phase |
+| Requests per payment | | 11 |
+| Failed views | | 6 to 8 in 30 s |
+
+- **Work per payment still rises when the network slows down.** In profiles of 15 validators, the event loop had 59% of the processor time. Counting statuses took 23%, with 160,000 pending entries and statuses of 1.6 kB. The lengths of locks for reads took 5.5%, and resumed entries 4.5%. Signatures took only 15%.
+- **Admission did not end it.** A gateway answered about 25 requests a second with 429, and the lanes stayed full.
+- **About 6% of the machines were starved,** with receive delays over 1 s. They count toward the faulty fifth, on top of the liars.
+- **The schedule was a mistake.** Both networks began with liars at the full rate, so the run shows neither the capacity without faults nor the rate at which the collapse starts. The next run should ramp first.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-In [one run of 583932b](../results/full-avx2.jsonl), 2,000 validators on 250 machines of 8 cores with AVX2 congested under liars: 22% and then 52% of the payments had no outcome in 8 s.
+In [one run of 583932b](../results/earlier/full-avx2-583932b.jsonl), 2,000 validators on 250 machines of 8 cores with AVX2 congested under liars: 22% and then 52% of the payments had no outcome in 8 s.
 The reduced simulation of that load gave 888 / 1,040 ms (p50 / p99). Its event loop took no time, a job took the same time whatever the backlog, and its report budget was that of 256 validators.
 
 ## Design
