@@ -14,6 +14,8 @@ Most are by reading. The table says where a test or a run supports one.
 | 957a3fec, fares | A completion above the captured amount was no reported loss. An absent deadline register, which has no proof, allowed a second reserve file | Reading | Fixed by 32b27722 |
 | abc43d87, lists of payments | A reference of 32 decimal digits was hex. A spreadsheet saves it as a shorter number, so a repeated command paid the row again | Both forms were parsed | Fixed by 1aacf820 |
 | The design of handovers (R20) | A validator without the change can verify later certificates with the old keys, and so reserve beyond what a new key claims as lost. Validators that lag could wait for each other's replies | Reading | Fixed before the code landed |
+| The HTTP/2 server | `Flush` did nothing, so an account's event stream sent nothing until the client sent a frame | A test | Fixed by 3b1057df |
+| 68df86a5, the TypeScript wallet | After a failed write that had reached the disk, `signPayment` said that no payment was signed. `resumePayments` could still submit it | Reading | Fixed by 751e2536 |
 | 90a4f631, admission | The requests of a pause get status 429 | [The promise check](check-of-wire-version-9.md) | Fixed by 75d231a0 |
 
 ## No defect found
@@ -26,6 +28,8 @@ Most are by reading. The table says where a test or a run supports one.
 | R24 and R22, 027aff8e, c2a88af0, 0b6616da | The claimed epoch bounds each attestation from above, and the start from below. f+2 never exceeds the honest members of a quorum. 12 mutations |
 | Handovers (R20), the code | No two adjacent epochs have votes of both keys. A reply counts only from checkpoint B-5 on, where the old key has stopped. A sample of epoch B is revealed at checkpoint B-11, after the change is scheduled. 84 mutations of R20 |
 | Steps between rounds, 84769eac and its successor | A step needs the permission to vote, and is logged before its status. Such a status repeats every lock of its window, with a round to spare. Received batches count only toward a first vote |
+| Streams and histories of an archive | Each segment is proven between two consecutive certified balances, and a grant needs the present signer. A lying archive can only delay a follower |
+| The age of a stall, 00a40ee3 (R13) | The f+1 earliest times include an honest one, and the wait of the stale test is unchanged |
 | Refunds, abc43d87 | The sale ID covers the payer, the payee and the amount, and an amount is reserved before it is signed |
 | Wire versions, d12f6db7 | A member without the active version stores no checkpoint. The version of a peer is stored before its session is confirmed, which matters once a frame depends on it |
 | Motions, 909df370 and e730a8e4 | Encodings, counters and the separate effect of each entry. Two peers can list one transport key, but the MAC covers both peer IDs and the header, so no handshake can be relayed or reflected |
