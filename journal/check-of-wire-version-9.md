@@ -27,3 +27,41 @@ The data of that run was gone. The reproduction has an index of 1/1024 of the si
 | The same, without an archive | 0 | 126 |
 
 Within the retention the audit is unchanged. Beyond it, a payment or receipt that the archive lacks is now always a violation.
+
+## Later runs
+
+The whole list has not run again. These are all later results.
+
+| Commit | Machine | Scenarios | Result |
+|---|---|---|---|
+| 71288239, and a commit before it | 10 cores | `random`, `liars-and-disks`, `membership` | Passed |
+| About 28f7c1a7 | 10 cores | `membership-large` | Starved: the p99 was 4 to 28 s from the first window, and it reached no boundary. No safety promise failed |
+| 28f7c1a7 | 10 cores, load average 190 | `pause-leaders`, `sales` | Passed |
+| | | `retail`, `rolling-upgrade` | Failed `latency` in the same 45 s, in which the validators logged syncs of 200 to 627 ms on the shared disk |
+| | | `saturation-5`, `sustained-processors` | Failed: the first with 550 MiB, and the second on goodput, with a sender that missed its own rate |
+| 00a40ee3 | 10 cores, load average 40 to 90 | 24 scenarios with kills, pauses, erased disks, cuts, liars and archives, among them `retail`, `rolling-upgrade` and `membership` | Passed |
+| e52ce991 | 32 quiet cores | `membership-large`, `handover-large`, `large-liars`, `large-outages` | Passed |
+| | | `saturation-5`, `sustained-processors` | Failed only on memory |
+
+### Memory in a surge
+
+At e52ce991, saturated validators answer every request, and keep their goodput. But they reach 605 and 585 MiB, against the scenarios' limit of 512 MiB (KB960). At d20519fb they reached 320 to 393 MiB.
+The HTTP/2 server was replaced between the two. No profile was taken, so that is only the suspected cause.
+
+It is no leak: with `--spam-time 3m` the peak was 559 MiB, and the memory fell again. That run also failed `progress`.
+Four of its first 13 windows had 79 to 88% of the capacity, at a load average of 17 to 60. The last five had 28 to 70%, while the load average rose to 120.
+
+### A second recorder
+
+A recorder that shares no checker with the lab ran random kills, power losses, pauses, cuts and erased or damaged disks. It found no violation.
+
+| Commit | Validators | Exchanges |
+|---|---|---|
+| 32888cc4 | 5, with restores and vouches | 327,208 |
+| 84769eac | 10, with liars | 381,475 |
+| db38de6f | 10, with liars | 602,201, of 56,475 payments and voids |
+
+### Data of the last release
+
+Five validators of the released program were stopped at 500 payments/s, once by SIGKILL and once by SIGTERM, and db38de6f started on their directories. All voted after 1 s, and both records passed.
+Old receipts verified, old wallet files paid, a repeated request stayed paid, a refusal stayed, and the released client still paid.
