@@ -77,6 +77,13 @@ type journalRecord struct {
 	TapID payment.Reference `json:"tap_id,omitzero"`
 }
 
+func (r journalRecord) checkFields() error {
+	if r.Payment == (payment.Signed{}) {
+		return errors.New(`the field "payment" is missing, so the file is no journal of captures`)
+	}
+	return nil
+}
+
 // depot is one call of CaptureFares.
 type depot struct {
 	client  *Client

@@ -40,6 +40,13 @@ type Fare struct {
 	TapID payment.Reference `json:"tap_id,omitzero"`
 }
 
+func (f Fare) checkFields() error {
+	if f.Voucher == (payment.EndorsedVoucher{}) {
+		return errors.New(`the field "voucher" is missing, so the file is no log of fares`)
+	}
+	return nil
+}
+
 // FareReaderConfig configures a FareReader.
 type FareReaderConfig struct {
 	NetworkID payment.NetworkID

@@ -142,9 +142,49 @@ func TestLogSurvivesACutLastLine(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, fares, 2)
 	}
-	require.NoError(t, os.WriteFile(path, []byte("voltra-key-1:00"), 0o600))
-	_, err = OpenFareReader(FareReaderConfig{Path: path, Limit: 1})
-	require.ErrorContains(t, err, "line 1")
+	for _, content := range []string{"voltra-key-1:00", strings.Repeat(string(line)+"\r", 2), strings.Repeat(string(line), 2)} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		_, err = OpenFareReader(FareReaderConfig{Path: path, Limit: 1})
+		require.ErrorContains(t, err, "line 1")
+	}
+}
+
+func TestFileOfAnotherKindIsRejectedAndStaysUnchanged(t *testing.T) {
+	createLineFile := func(value any) string {
+		path := filepath.Join(t.TempDir(), "lines")
+		line, err := json.Marshal(value)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, line, 0o600))
+		return path
+	}
+	fare := signFare(0, 200, 1000)
+	logPath := createLineFile(&fare)
+	journalPath := createLineFile(&journalRecord{Type: FareSingle, Payment: transportKey.SignCapture(fareNetwork, &fare.Voucher.Voucher, 200, 10)})
+	reservePath := createReserveFile(t, 1000).Path
+	openLog := func(path string) error {
+		_, err := OpenFareReader(FareReaderConfig{Path: path, Limit: 1})
+		return err
+	}
+	openJournal := func(path string) error {
+		_, _, err := openLineFile[journalRecord](path)
+		return err
+	}
+	for _, test := range []struct {
+		openFile           func(string) error
+		path, expectedText string
+	}{
+		{openLog, reservePath, "no log of fares"},
+		{openLog, journalPath, "no log of fares"},
+		{openJournal, reservePath, "no journal of captures"},
+		{openJournal, logPath, "no journal of captures"},
+	} {
+		before, err := os.ReadFile(test.path)
+		require.NoError(t, err)
+		require.ErrorContains(t, test.openFile(test.path), test.expectedText)
+		after, err := os.ReadFile(test.path)
+		require.NoError(t, err)
+		require.Equal(t, before, after)
+	}
 }
 
 func TestDepotCapturesOneFareOfAVoucherAndReportsFurtherExits(t *testing.T) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,15 +24,26 @@ type lineFile struct {
 	lock *flock.Flock
 }
 
+// lineValue is one line of a lineFile.
+type lineValue interface {
+	// checkFields fails for a line of another kind of file, which is valid JSON too.
+	checkFields() error
+}
+
+// isCutLine reports whether a crash can have left line: it starts an object, and has neither its end nor a line feed.
+func isCutLine(line []byte) bool {
+	return line[0] == '{' && !bytes.HasSuffix(line, []byte("\n")) && json.NewDecoder(bytes.NewReader(line)).Decode(new(json.RawMessage)) != nil
+}
+
 // decodeLines returns the values of a lineFile and the length of their lines. A crash can cut the last line, which it then omits.
-func decodeLines[T any](path string, content []byte) (values []T, length int, err error) {
+func decodeLines[T lineValue](path string, content []byte) (values []T, length int, err error) {
 	lineNumber := 0
 	for line := range bytes.Lines(content) {
 		var value T
 		if lineNumber++; len(bytes.TrimSpace(line)) > 0 {
-			if err := json.Unmarshal(line, &value); err != nil && !bytes.HasSuffix(line, []byte("\n")) && line[0] == '{' && !json.Valid(line) {
+			if err := json.Unmarshal(line, &value); err != nil && isCutLine(line) {
 				break
-			} else if err != nil {
+			} else if err = cmp.Or(err, value.checkFields()); err != nil {
 				return nil, 0, fmt.Errorf("%s, line %d: %w", path, lineNumber, err)
 			}
 			values = append(values, value)
@@ -42,7 +54,7 @@ func decodeLines[T any](path string, content []byte) (values []T, length int, er
 }
 
 // openLineFile locks the file at path, which it creates if necessary, and returns its values.
-func openLineFile[T any](path string) (opened *lineFile, values []T, err error) {
+func openLineFile[T lineValue](path string) (opened *lineFile, values []T, err error) {
 	lock := flock.New(path + ".lock")
 	if isLocked, err := lock.TryLock(); err != nil {
 		return nil, nil, err
