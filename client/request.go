@@ -309,6 +309,8 @@ func rankCause(err error) int {
 	case errors.Is(err, errPending), errors.Is(err, errContested), errors.Is(err, errBehindGap),
 		errors.Is(err, errForgotten), errors.Is(err, errUnverifiableRefusal), errors.Is(err, errUnverifiableDuplicate):
 		return 3
+	case hasStatus && failure.Code == "archive_disabled": // Any failure of an archive is the likelier cause.
+		return -1
 	case hasStatus && failure.showsConnection(), errors.Is(err, ErrWrongNetwork):
 		return connectedRank
 	case hasStatus: // from a proxy

@@ -115,7 +115,9 @@ func readSaleFile(command *cobra.Command, path string) (sale payment.Signed, pro
 	if err != nil {
 		return sale, nil, err
 	}
-	if file, err := decodeReceiptFile(content); err == nil {
+	if file, err := decodeReceiptFile(content); err == nil && file.Payment == nil {
+		return sale, nil, cli.NewUsageError("%s proves only a payment ID, and names no payer; fetch the receipt by the signed payment, or with --request", path)
+	} else if err == nil {
 		return *file.Payment, file.Receipt, nil
 	}
 	if err := json.Unmarshal(content, &sale); err != nil {

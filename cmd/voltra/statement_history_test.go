@@ -112,8 +112,10 @@ func TestAuditorVerifiesAStatementOffline(t *testing.T) {
 	b.runCommand(0, "receipt", "fetch", "0x"+lastID.String(), "--gateway", b.urls[0], "--output", b.getPath("id.json"))
 	b.runCommand(0, append([]string{"receipt", "fetch", lastID.String(), "--gateway", b.urls[0], "--output", b.getPath("sale.json")}, sale...)...)
 	b.runCommand(0, b.listReadArguments("export", "--output", b.getPath("csv"), "--proofs", b.getPath("proofs"))...)
+	require.Contains(t, b.runCommand(cli.ExitFailure, b.listReadArguments("list", "--to", "1000000")...).stderr, "does not cover")
 	require.NoError(t, b.Stop())
 
+	require.Contains(t, b.runCommand(cli.ExitUsage, "payment", "refund", b.getPath("id.json"), "--id", "1", "--key", b.getPath("key")).stderr, "only a payment ID")
 	require.Contains(t, b.runCommand(0, "receipt", "verify", b.getPath("id.json")).stdout, lastID.String())
 	b.runCommand(cli.ExitVerificationFailed, append([]string{"receipt", "verify", b.getPath("id.json")}, sale...)...)
 	b.runCommand(0, append([]string{"receipt", "verify", b.getPath("sale.json")}, sale...)...)

@@ -65,7 +65,7 @@ export function queryPreferred<T>(gateways: readonly string[], fallbackMillis: n
   let best: RankedValue<T> | undefined;
   let openCount = 0;
   return new Promise((resolve, reject) => {
-    const settleQuery = () => (best ? resolve(best.value) : reject(new AggregateError(failures, `no gateway gave a valid answer: ${failures[0]?.message}`)));
+    const settleQuery = () => (best ? resolve(best.value) : reject(new AggregateError(failures, `no gateway gave a valid answer: ${failures.map(({ message }) => message).join("; ")}`)));
     const queryNextGateway = async (): Promise<void> => {
       const gateway = untried.shift();
       if (!gateway) return openCount === 0 ? settleQuery() : undefined;

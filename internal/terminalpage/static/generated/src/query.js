@@ -46,7 +46,7 @@ export function queryPreferred(gateways, fallbackMillis, signal, fetchValue) {
     let best;
     let openCount = 0;
     return new Promise((resolve, reject) => {
-        const settleQuery = () => (best ? resolve(best.value) : reject(new AggregateError(failures, `no gateway gave a valid answer: ${failures[0]?.message}`)));
+        const settleQuery = () => (best ? resolve(best.value) : reject(new AggregateError(failures, `no gateway gave a valid answer: ${failures.map(({ message }) => message).join("; ")}`)));
         const queryNextGateway = async () => {
             const gateway = untried.shift();
             if (!gateway)
