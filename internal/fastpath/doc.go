@@ -31,7 +31,7 @@
 // Up to 61 validators, interim steps raise confidences and send statuses between the ticks, as soon as answers arrive (interim.go).
 // They use what the rounds leave of the budget of statuses, and stop while the rounds stall or any queue has a delay.
 //
-// Above 128 validators, a round sends its status before it decides any batch, and makes payments final while the answers travel.
+// Above 128 validators, a busy round sends its status before it decides any batch, and makes payments final while the answers travel.
 // The status also names the batches that are received and not verified yet, so their verification delays no vote.
 //
 // A round first adopts the unverified batches that enough of the sample holds (adoption.go), so a slow processor

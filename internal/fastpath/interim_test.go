@@ -1,12 +1,14 @@
 package fastpath
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/batcher"
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
@@ -127,7 +129,7 @@ func TestRoundOfALargeNetworkDecidesAfterItsStatusHasLeft(t *testing.T) {
 	f := newFixture(t)
 	f.sampleRoute, f.hasQueueDelay = f.buildSampleRoute(), true
 	candidate, lastRound := f.CreatePayment(1), snow.Confidence(f.Members.Parameters.Beta-1)
-	batch := f.sealNextBatch(1, *candidate)
+	batch := f.sealNextBatch(1, slices.Repeat([]lane.Payment{*candidate}, minSplitEntryCount)...)
 	f.Voter.RestoreBatch(batch, snow.Claim{Confidence: lastRound})
 	status := snow.Status{Lanes: []snow.LaneStatus{{Epoch: batch.Epoch, Lane: 1, ChainHash: snow.Salt{}.HashChain(batch.Hash), Claims: []snow.Claim{{Confidence: lastRound}}}}}
 	for member := range protocol.ValidatorIndex(f.Members.Parameters.Alpha) {

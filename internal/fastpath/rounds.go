@@ -21,6 +21,8 @@ const (
 	roundTimeoutTicks = 2
 	// stragglerTimeout is how long a round waits for the other batches once half can rise. A faulty lane costs each round that much.
 	stragglerTimeout = 22 * time.Millisecond
+	// With minSplitEntryCount undecided entries, making a round's share of them final takes about as long as the second fsync that defers it.
+	minSplitEntryCount = 2000
 	// minDecisionLead is the least time before a tick for which deciding ahead of it is worth a second fsync.
 	minDecisionLead = 5 * time.Millisecond
 )
@@ -30,6 +32,8 @@ type roundState struct {
 	isPermitted bool
 	// mayDecide permits one call of decideBatches after each round.
 	mayDecide bool
+	// isSplit means that the latest round has left its decisions to finishRound.
+	isSplit bool
 	// isUnfinished means that finishRound has yet to follow the latest round.
 	isUnfinished bool
 	ranAt        time.Time
@@ -149,8 +153,8 @@ func (e *Engine) runRound(now time.Time) {
 	rounds.meanInterval += (min(now.Sub(rounds.ranAt), RefreshInterval) - rounds.meanInterval) / 4
 	rounds.isPermitted, rounds.mayDecide, rounds.isUnfinished, rounds.ranAt, rounds.medianReadyAt = false, true, true, now, time.Time{}
 	e.adoptBatches()
-	isSplit := e.sampleRoute != nil
-	if isSplit {
+	rounds.isSplit = e.sampleRoute != nil && e.voter.GetProgress().PendingEntryCount >= minSplitEntryCount
+	if rounds.isSplit {
 		e.voter.StepWithoutDecisions()
 	} else {
 		e.voter.Step()
@@ -158,19 +162,19 @@ func (e *Engine) runRound(now time.Time) {
 	e.env.DriveCheckpoint(now, e.assessEpoch(now))
 	e.LogVotes()
 	isSent := e.sendStatus(now, true)
-	if e.relayBatches(now); !isSplit || !isSent {
+	if e.relayBatches(now); !rounds.isSplit || !isSent {
 		e.finishRound(now)
 	}
 }
 
-// finishRound does the work of a round that no other validator waits for. In a large network it runs when the
+// finishRound does the work of a round that no other validator waits for. In a large, busy network it runs when the
 // status has left, which the copy for this validator shows. The answers to that status are then tens of milliseconds away.
 func (e *Engine) finishRound(now time.Time) {
 	rounds := &e.rounds
 	if !rounds.isUnfinished {
 		return
 	}
-	if rounds.isUnfinished = false; e.sampleRoute != nil {
+	if rounds.isUnfinished = false; rounds.isSplit {
 		e.voter.DecideBatches()
 		e.LogDecisions()
 	}
