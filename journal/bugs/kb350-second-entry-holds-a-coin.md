@@ -31,3 +31,23 @@ On ten processes, `liars-and-disks` had a worst window of 5.6 s before, and of 1
 An entry that cannot apply could stop being a rival, but that changes R2, R10 and R15. Letting it spend its coin is simpler, but a faulty batcher could then refuse an exact payment.
 
 **Changed tests.** `TestReplayGuardResumesAnEntryThatHasOvertakenItsPredecessor` replaces the test of the tolerated gap. `TestReplayGuardOpposesEntriesThatCannotApply` now also opposes the successor of a gap.
+
+## A second attempt, and KB650
+
+**KB650's cause** was not the held coins. The sequencer followed from the indexed entries. Suspended ones are in no index, and a checkpoint ends contested ones, so the role lapsed while the payer's payments were pending.
+Gateways then chose lanes by their own marks, and up to four lanes numbered the same coins, in every second epoch. The voter now keeps the lanes of such entries for one more checkpoint (`snow/numbering.go`).
+
+In one reduced run each, with 30% cut off, checkouts, 100,000 wallets and 6,000 payments/s, the payments without an outcome in 6 s fell from 26 to 0. Frequent payers then had a p99 of 4.0 s, and the others 2.5 s. Peak load was not run.
+
+**Under loss, nothing else helped.** Each row has 16 seeds of the last column's load above, with interim steps and the vote in the home lane.
+
+| Variant | Median p99, s | Highest, s |
+|---|---|---|
+| Before | 2.1 | 7.7 |
+| **The longer role** | 2.2 | 7.7 |
+| A repeated entry of the same payment does not move the role | 3.8 | 9.3 |
+| Gateways skip an impaired sequencer | 8.3 | 13.1 |
+| The longer role, and a successor numbers one coin and waits for its decision | 3.1 | 8.2 |
+| The longer role, and four timeouts for a sequencer instead of two | 2.4 | 11.0 |
+
+*Wrong guess: all gateways see an impaired lane alike.* Under loss each sees its own, and every needless change of the sequencer costs seconds.
