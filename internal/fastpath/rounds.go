@@ -150,7 +150,9 @@ func (e *Engine) runRound(now time.Time) {
 	e.finishRound(now)
 	rounds := &e.rounds
 	rounds.hasTimedOut = false
-	rounds.meanInterval += (min(now.Sub(rounds.ranAt), RefreshInterval) - rounds.meanInterval) / 4
+	if interval := now.Sub(rounds.ranAt); interval < RefreshInterval-e.env.GetTiming().Tick/2 { // An idle validator runs only the refreshes.
+		rounds.meanInterval += (interval - rounds.meanInterval) / 4
+	}
 	rounds.isPermitted, rounds.mayDecide, rounds.isUnfinished, rounds.ranAt, rounds.medianReadyAt = false, true, true, now, time.Time{}
 	e.adoptBatches()
 	rounds.isSplit = e.sampleRoute != nil && e.voter.GetProgress().PendingEntryCount >= minSplitEntryCount
