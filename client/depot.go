@@ -31,7 +31,7 @@ const (
 // Loss is why a voucher cannot be captured.
 type Loss string
 
-// Causes of a loss. LossNumberUsed and LossUnfunded need a dishonest owner.
+// Causes of a loss. With a complete journal, LossNumberUsed and LossUnfunded need a dishonest owner.
 const (
 	// LossNumberUsed means that the owner has signed another voucher with the number, or that this one was captured with another journal.
 	LossNumberUsed Loss = "number_used"

@@ -230,7 +230,7 @@ It is worse than [the run of 583932b](earlier-benchmarks.md#2000-validators-with
 - **About 6% of the machines were starved,** with receive delays over 1 s. They count toward the faulty fifth, on top of the liars.
 - **The schedule was a mistake.** Both networks began with liars at the full rate, so the run shows neither the capacity without faults nor the rate at which the collapse starts. The next run should ramp first.
 
-## A smaller cluster for the collapse
+## A smaller network for the collapse
 
 **Question.** Do 512 validators on 64 machines collapse as 2,000 did? If so, does a longer first retry timeout prevent it, and at which rate does it start when the load rises in steps?
 They have the same sample, lanes and validators per core, at under a third of the cost. One machine cannot answer it, since each validator needs over half a core at 15,000 payments/s, and the simulator missed the collapse.

@@ -32,6 +32,11 @@ type payerFixture struct {
 
 func newPayerFixture(t *testing.T, network *devnet.Devnet, walletIndex int) *payerFixture {
 	t.Parallel()
+	return newSerialPayerFixture(t, network, walletIndex)
+}
+
+// newSerialPayerFixture is for a test that sets an environment variable, and so cannot be parallel.
+func newSerialPayerFixture(t *testing.T, network *devnet.Devnet, walletIndex int) *payerFixture {
 	f := &payerFixture{T: t, network: network, directory: t.TempDir(), url: network.GetAPIURLs()[0], walletIndex: walletIndex}
 	f.key = f.getPath("payer.key")
 	f.requireExit(cli.ExitSuccess, "key", "create", f.key, "--test-wallet", strconv.Itoa(walletIndex))

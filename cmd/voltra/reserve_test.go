@@ -5,12 +5,15 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/cli"
+	"voltra.dev/voltra/internal/devnet"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -18,6 +21,13 @@ func (f *payerFixture) openReserve(keyPath, reserveName, amount, deadline string
 	output := f.requireOutput(cli.ExitSuccess, "", "reserve", "open", "--key", keyPath, "--reserve", f.getPath(reserveName), "--operator", f.shop, "--amount", amount, "--deadline", deadline)
 	require.NoError(f, json.Unmarshal([]byte(output), &status))
 	return status
+}
+
+// endorseReserve returns the endorsement of the reserve of owner, which must hold 20.00.
+func (f *payerFixture) endorseReserve(owner payment.Address) string {
+	var printed struct{ Endorsement string }
+	require.NoError(f, json.Unmarshal([]byte(f.requireOutput(cli.ExitSuccess, `"2000"`, "reserve", "endorse", "--key", f.getPath("shop.key"), "--owner", owner.String())), &printed))
+	return printed.Endorsement
 }
 
 // tapReader signs a voucher for a new request, and verifies it with the given log. Neither command gets a gateway.
@@ -53,9 +63,7 @@ func (f *payerFixture) captureLogs(expectedCode int, logNames ...string) (result
 
 func checkOfflineFares(f *payerFixture) {
 	status := f.openReserve(f.key, "rider.reserve", "20", "720h")
-	var printed struct{ Endorsement string }
-	require.NoError(f, json.Unmarshal([]byte(f.requireOutput(cli.ExitSuccess, `"2000"`, "reserve", "endorse", "--key", f.getPath("shop.key"), "--owner", status.Owner.String())), &printed))
-	f.tapReader("rider.reserve", "bus1", "2.00", []string{"--endorsement", printed.Endorsement})
+	f.tapReader("rider.reserve", "bus1", "2.00", []string{"--endorsement", f.endorseReserve(status.Owner)})
 	copied, err := os.ReadFile(f.getPath("rider.reserve"))
 	require.NoError(f, err)
 	require.NoError(f, os.WriteFile(f.getPath("copy.reserve"), copied, 0o600))
@@ -86,6 +94,23 @@ func checkOfflineFares(f *payerFixture) {
 	// The archive rebuilds the proofs from its own rows, which must include the registers.
 	f.exportStatement(status.Address.String())
 	f.exportStatement(f.shop, "--key", f.getPath("shop.key"))
+}
+
+func TestCaptureWithAnotherJournalReportsNoLoss(t *testing.T) {
+	t.Setenv(runMainVariable, "")
+	if knownbug.ExpectFailure(t, "KB1100", "number_used") {
+		return
+	}
+	t.Setenv(runMainVariable, "1")
+	network := startDevnet(t, devnet.Options{WalletCount: 16})
+	f := newSerialPayerFixture(t, network, 0)
+	status := f.openReserve(f.key, "rider.reserve", "20", "720h")
+	f.tapReader("rider.reserve", "bus", "2.00", []string{"--endorsement", f.endorseReserve(status.Owner)})
+	require.Equal(f, []string{"captured"}, f.captureLogs(cli.ExitSuccess, "bus"))
+	// The proven balance waits for a later checkpoint, so the second capture has another last epoch, and is another payment.
+	f.requireShopBalance(200)
+	require.NoError(f, os.Remove(f.getPath("journal")))
+	require.NotContains(f, f.captureLogs(cli.ExitSuccess, "bus"), "lost number_used")
 }
 
 func (f *payerFixture) exportStatement(address string, flags ...string) {
