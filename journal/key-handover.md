@@ -27,7 +27,25 @@ All were found on paper, the last two by the review.
 - **A lagging validator's reservation** could reach beyond what the new key claims, with the ack of a faulty old key.
 - **Lagging validators waited 10 s for each other,** since none counted before it had caught up, and none could store before its test.
 
+## Measurements
+
+**Peak load.** `simulate --reduced --checkout --faulty mixed --validators 258 --membership replace:2 --wallets 300000 --seconds 115 --seed 4`, one run. Two of 256 keys stand for 16 of 2,000.
+Checkpoints came every 5.2 s. The old keys stopped at about 45 s, the boundary was at 69 s, and the new keys voted 91 and 96 s after the request. There was no violation, and 203 of 1,725,907 payments timed out.
+
+| Window from | 0 s | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 90 | 100 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| p99 in s | 1.87 | 2.46 | 2.40 | 2.96 | 2.72 | 2.36 | 3.99 | 4.24 | 3.53 | 2.49 | 2.01 |
+
+The silent seats alone cost nothing visible. The three slow windows are those in which batch certificates pause and the terminals update; no run separates these two.
+The first four windows are the only control, because a separate one was stopped for lack of memory. Twenty keys of 2,000 need a second handover, so by arithmetic the last two vote after about 155 s here, and after 60 s with epochs of 2 s.
+
+**Faults.** Twelve validators with partial samples, two handovers, 30% double spends and three random faults at each boundary: 48 seeds without a violation, three quarters of them with liars.
+
+**Real processes.** In a devnet of 140 on a busy machine, two keys voted 36 s after `rotate-key`, and none of 601 payments failed. Both voted again after SIGKILL, one of them with an erased disk.
+The scenario `handover-large` passed on quiet cores. On a saturated machine it had collapsed before its first operation. Replacing a transport of 2,000 peers, as each candidate does, took 1 to 20 ms.
+
 ## Open
 
 - **KB1060.** From B-5 until the new keys vote, nothing can make those seats part of a quorum. After B, a vouch for the new key does.
 - **KB1061.** A terminal fetches each change during its next sale, and repeats its request with a new order. Batch certificates pause for two epochs, because their seeds name the old configuration.
+  Terminals could accept a seed whose header has their latest configuration as the pending one. That changes R23 in both SDKs, and was not tried.
