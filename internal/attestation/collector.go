@@ -30,6 +30,7 @@ type Collector struct {
 	hasForged     []bool
 	verifiedRoots rootCache
 	selector      attestorSelector
+	outage        outageState
 	entryRequests entryRequests
 	// The following fields are scratch space.
 	answers    Answers
@@ -96,7 +97,7 @@ func (c *Collector) ReceiveMessage(now time.Time, from protocol.ValidatorIndex, 
 
 // RequestAhead makes the first request of a collection before the outcome. A call of FlushRequests must follow.
 func (c *Collector) RequestAhead(now time.Time, attested *Collection, subject Subject) {
-	isMeasured := !subject.IsContested && c.selector.isMeasurementDue(now)
+	isMeasured := !subject.IsContested && !c.outage.isActive && c.selector.isMeasurementDue(now)
 	attestors := attested.setChoice(c.chooseAttestors(now, attested, subject, isMeasured))
 	if attested.requestedAt, attested.isAskedAhead = now, !subject.IsContested; isMeasured {
 		c.selector.startMeasurement(now, subject, attestors)
@@ -118,9 +119,9 @@ func (c *Collector) RenewRequest(now time.Time, attested *Collection, candidate 
 	c.sendFieldsRequest(candidate, attested.listMissing())
 }
 
-// WidenRequest asks the attestors that the first request has omitted.
+// WidenRequest asks the attestors that a first request from before the present outage has omitted.
 func (c *Collector) WidenRequest(attested *Collection, candidate *lane.Payment) {
-	if len(attested.positions) == len(attested.order) {
+	if !c.outage.isActive || attested.isForOutage || len(attested.positions) == len(attested.order) {
 		return
 	}
 	var omitted []protocol.ValidatorIndex
@@ -160,6 +161,9 @@ func (c *Collector) FinishMeasurements(now time.Time) { c.selector.finishMeasure
 
 // chooseAttestors ignores the lags for a contested payment, whose outcome comes at very different times.
 func (c *Collector) chooseAttestors(now time.Time, attested *Collection, subject Subject, isMeasured bool) choice {
+	if c.outage.isActive {
+		return c.outage.chooseRunning(attested.order, c.thresholds)
+	}
 	if subject.IsContested {
 		return c.selector.chooseFirst(attested.order)
 	}

@@ -17,7 +17,8 @@
 //
 // The margin lets a fifth of the asked attestors miss, and grows with the share of lost answers, up to the last column.
 // The gateway asks the terminal's whole list if the answers stop short of the threshold, or at once if too few of the
-// prefix answer at all (collection.go).
+// prefix answer at all (collection.go). While an outage stalls the rounds, it asks the validators that have taken part
+// in the last checkpoint, with a quarter to spare (outage.go).
 //
 // # Requests
 //

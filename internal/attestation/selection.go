@@ -84,8 +84,8 @@ type choice struct {
 	// positions are ascending indexes into the terminal's order.
 	positions []int
 	// referenceCount is 0 unless the lags have decided the choice. Faulty attestors alone cannot withhold that many answers.
-	referenceCount int
-	canWiden       bool
+	referenceCount        int
+	canWiden, isForOutage bool
 }
 
 // measurement outlives its collection, which ends before the slowest attestors answer.

@@ -47,7 +47,7 @@ type Gateway interface {
 	SetVerificationDelay(delay time.Duration)
 	RecordImpairment(now time.Time, laneIndex int)
 	RecordRoundTimeout()
-	RecordOutage(now time.Time, isOutage bool)
+	RecordOutage(isOutage bool)
 	IsLaneIdle(laneIndex int) bool
 	HasQueuedPayments() bool
 	Tick(now time.Time, isStalled bool)

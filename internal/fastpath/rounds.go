@@ -182,7 +182,7 @@ func (e *Engine) finishRound(now time.Time) {
 	}
 	e.config.Attestor.Tick(now)
 	e.gateway.SetVerificationDelay(e.MeasureVerificationDelay(now) + e.measureSealingPause(now))
-	e.gateway.RecordOutage(now, e.detector.GetCondition() == peerhealth.RoundsFailing)
+	e.gateway.RecordOutage(e.detector.GetCondition() == peerhealth.RoundsFailing)
 	e.gateway.Tick(now, rounds.isStalled)
 	e.planInterimSteps()
 }

@@ -41,19 +41,21 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 			g.areRequestsDue = g.areRequestsDue || max(g.tickCount-tracked.route.seenTick, int(tracked.route.confidence)) >= dueRound
 		case attested.IsRenewalDue(now) || g.isNamedEntryBehind(tracked, attested.GetNamedEntry()):
 			g.collector.RenewRequest(now, attested, tracked.candidate)
-		case !g.outageStartedAt.IsZero() && now.Sub(g.outageStartedAt) < maxTimeout:
+		default:
 			g.collector.WidenRequest(attested, tracked.candidate)
 		}
 	}
 }
 
-// RecordOutage tells whether an outage stalls the rounds. At its start the absent attestors are not known, so requests go to all.
-func (g *Gateway) RecordOutage(now time.Time, isOutage bool) {
-	if !isOutage {
-		g.outageStartedAt = time.Time{}
-	} else if g.outageStartedAt.IsZero() {
-		g.outageStartedAt = now
-	}
+// RecordOutage tells whether an outage stalls the rounds.
+func (g *Gateway) RecordOutage(isOutage bool) {
+	g.isOutage = isOutage
+	g.collector.RecordOutage(isOutage)
+}
+
+// RecordCheckpoint takes the reporters and the signers of each applied checkpoint.
+func (g *Gateway) RecordCheckpoint(reporters, signers []protocol.ValidatorIndex) {
+	g.collector.RecordCheckpoint(reporters, signers)
 }
 
 func (t *trackedPayment) getSubject() attestation.Subject {

@@ -28,7 +28,7 @@ func (g *Gateway) awaitCertificate(tracked *trackedPayment) (isExpected bool) {
 			return false
 		}
 		entry = g.findFinalEntry(tracked)
-	} else if tracked.isContested || tracked.void != nil || g.areRoundsStalled || !g.outageStartedAt.IsZero() {
+	} else if tracked.isContested || tracked.void != nil || g.areRoundsStalled || g.isOutage {
 		return false
 	}
 	if tracked.ticket == nil || tracked.ticket.Entry != entry {

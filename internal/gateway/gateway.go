@@ -51,8 +51,7 @@ type Config struct {
 
 // Gateway tracks the payments that terminals have submitted to this validator.
 type Gateway struct {
-	// outageStartedAt is zero without an outage.
-	outageStartedAt  time.Time
+	isOutage         bool
 	areRoundsStalled bool
 
 	unconfirmedVoids []unconfirmedVoid
