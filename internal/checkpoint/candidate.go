@@ -185,7 +185,7 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 			storeIndex(now)
 			lead.isBuilding, lead.nextBuildTime = false, now.Add(lingerDuration)
 			switch {
-			case c.isClosed || !c.canLead(lead.view) || lead.envelope != nil:
+			case c.isClosed || !c.canLead(lead.view) || lead.envelope != nil || c.isEarlierViewProgressing(now, lead.view):
 			case err != nil:
 				c.recordBlockReason("this validator has no valid proposal for view %d: %v", lead.view, err)
 				c.requestChains(now, missingChains)

@@ -114,6 +114,8 @@ type Coordinator struct {
 	isBundleSent     bool
 	// These are the times of the latest proposal, of the latest lock, and of the first tick after the report with Sample.HasQuorumApplied.
 	proposedAt, lockedAt, quorumAppliedAt time.Time
+	// These are the times of the report and of the first envelope.
+	reportedAt, firstEnvelopeAt time.Time
 	// proposedViewCount is the number of views whose valid proposal has arrived since the start.
 	proposedViewCount int
 
@@ -132,7 +134,7 @@ type Coordinator struct {
 	pool        reportPool
 	review      reviewState
 	absence     absenceState
-	leaderships []*leadership // of the views next to the timer view; at most three
+	leaderships []*leadership // of the current view and those next to the timer view; at most four
 }
 
 // NewCoordinator returns a Coordinator that only follows until EnableVoting.
@@ -212,6 +214,7 @@ func (c *Coordinator) SubmitReport(now time.Time, report Report) {
 	if c.report != nil {
 		return
 	}
+	c.reportedAt = now
 	c.skipAbsentLeader(now)
 	c.ReplaceReport(report)
 	c.advanceState(now) // The first leader gets the report also if it is suspected.

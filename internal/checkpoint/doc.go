@@ -26,6 +26,9 @@
 // for a proposal, and skips the first leader if the last proposal has a report of the second leader and none of the
 // first.
 //
+// A timeout ends no voting: the leader of the current view goes on until a later leader has proposed. The second and
+// third leaders hold back their proposals while each step of an earlier view takes less time than its envelope took.
+//
 // # Replacement of batchers
 //
 // A batcher's term is 32 epochs. A checkpoint replaces a batcher whose lane was empty, and bans one that has forked its

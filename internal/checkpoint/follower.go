@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"maps"
 	"time"
@@ -117,7 +118,7 @@ func (c *Coordinator) handleEnvelope(from protocol.ValidatorIndex, encoded []byt
 		view < c.voter.GetView() || !c.isInWindow(view) || c.isEnvelopeSeen[view] {
 		return
 	}
-	c.isEnvelopeSeen[view] = true
+	c.isEnvelopeSeen[view], c.firstEnvelopeAt = true, cmp.Or(c.firstEnvelopeAt, c.tickedAt)
 	indexProposal := c.config.Reviewer.PrepareAudit()
 	c.startJob(func() protocol.Completion {
 		envelope, proposal := c.verifyEnvelope(encoded)

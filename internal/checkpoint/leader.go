@@ -45,11 +45,12 @@ type lockClaim struct {
 	lockRank  uint32
 }
 
-// canLead reports whether this validator leads view and view is close to its timer view. A leader keeps
-// working for one view after its own timeout, because votes are valid until a later view is entered.
+// canLead reports whether this validator leads view, and view is the current view or close to the timer view.
+// Votes are valid until a later view is entered, so no timeout of its own stops the leader of the current view.
 func (c *Coordinator) canLead(view uint32) bool {
-	timerView := c.voter.GetTimerView()
-	return c.certificate == nil && c.leaders.GetLeader(view) == c.config.Self && view >= c.voter.GetView() && view+1 >= timerView && view <= timerView+1
+	currentView, timerView := c.voter.GetView(), c.voter.GetTimerView()
+	isNearTimer := view > currentView && view+1 >= timerView && view <= timerView+1
+	return c.certificate == nil && c.leaders.GetLeader(view) == c.config.Self && (view == currentView || isNearTimer)
 }
 
 func (c *Coordinator) findLeadership(view uint32) *leadership {
@@ -83,6 +84,7 @@ func (c *Coordinator) advanceLeaderships(now time.Time) {
 	}
 	for _, lead := range c.leaderships {
 		switch {
+		case lead.envelope == nil && c.isEarlierViewProgressing(now, lead.view):
 		case lead.envelope == nil:
 			c.chooseProposal(now, lead)
 		case !lead.isPublished:

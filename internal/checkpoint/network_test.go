@@ -40,6 +40,9 @@ type testNetwork struct {
 
 	lossRate       float64
 	maxDelayMillis int
+	// maxJobMillis limits the duration of a job, and previousDurations is Config.PreviousDurations.
+	maxJobMillis      int
+	previousDurations Durations
 	// isBlocked, if set, drops messages. Gossip has the kind wire.KindStatus.
 	isBlocked func(from, to *testNode, payload []byte) bool
 
@@ -70,7 +73,7 @@ type testNode struct {
 func newTestNetwork(t testing.TB, f fixture, seed uint64) *testNetwork {
 	return &testNetwork{
 		fixture: f, t: t, random: rand.New(rand.NewPCG(seed, 1)), now: time.UnixMilli(1e6), events: map[int64][]func(){},
-		maxDelayMillis: 10, signatures: map[[3]uint32]payment.Signature{}, envelopes: map[uint32][]byte{},
+		maxDelayMillis: 10, maxJobMillis: 3, signatures: map[[3]uint32]payment.Signature{}, envelopes: map[uint32][]byte{},
 	}
 }
 
@@ -156,7 +159,7 @@ func (node *testNode) restoreCoordinator(actions *protocol.Actions) *Coordinator
 	coordinator := NewCoordinator(Config{
 		Members: n.members, Self: node.self, Keyring: getKeyring(int(node.self)), Actions: actions, Previous: n.previous, Keys: ledger.NewState(n.genesis, getTestAccounts()),
 		Requests: NewRequestQueue(egress.NewScheduler(), len(n.members.Validators)), Lanes: &node.lanes, ViewTimeout: testViewTimeout, OnCertificate: node.checkCertificate, OnBundle: node.checkBundle,
-		Sample: testSample{}, Reviewer: &node.reviewer,
+		Sample: testSample{}, Reviewer: &node.reviewer, PreviousDurations: n.previousDurations,
 		EncodeBroadcast: func(topic broadcast.Topic, payload []byte, _ float64) []protocol.Message {
 			others := slices.Delete(listValidators(len(n.members.Validators)), int(node.self), int(node.self)+1)
 			return []protocol.Message{{To: others, Payload: append(wire.NewMessage(kindTestBroadcast, uint64(topic.Kind), uint64(topic.Index)), payload...)}}
@@ -266,7 +269,7 @@ func (node *testNode) performActions() {
 		})
 	}
 	for _, job := range actions.Jobs {
-		node.jobEndTime = slices.MaxFunc([]time.Time{node.jobEndTime, n.now}, time.Time.Compare).Add(n.drawDelay(3))
+		node.jobEndTime = slices.MaxFunc([]time.Time{node.jobEndTime, n.now}, time.Time.Compare).Add(n.drawDelay(n.maxJobMillis))
 		node.scheduleStep(node.jobEndTime.Sub(n.now), func() { job.Run()(n.now) })
 	}
 }

@@ -49,3 +49,14 @@ func (c *Coordinator) isStepLate(now time.Time) bool {
 	stepStart := slices.MaxFunc([]time.Time{c.quorumAppliedAt, c.proposedAt, c.lockedAt}, time.Time.Compare)
 	return min(now.Sub(stepStart), c.voter.MeasureView(now, view)) >= c.getStepTimeout(view)
 }
+
+// isEarlierViewProgressing reports whether the leader of view must hold back its proposal, which would end the votes of an earlier view.
+// The step timeouts follow the previous checkpoint, and are too short if the network has slowed since. So each step of the earlier view
+// gets the time that the first envelope of this checkpoint took. A faulty leader can use that to delay only the scheduled views.
+func (c *Coordinator) isEarlierViewProgressing(now time.Time, view uint32) bool {
+	if c.reportedAt.IsZero() || c.firstEnvelopeAt.IsZero() || view == c.voter.GetView() || view >= scheduledLeaderCount {
+		return false
+	}
+	stepStart := slices.MaxFunc([]time.Time{c.firstEnvelopeAt, c.proposedAt, c.lockedAt}, time.Time.Compare)
+	return now.Sub(stepStart) < min(c.firstEnvelopeAt.Sub(c.reportedAt), c.voter.GetTimeout(view))
+}

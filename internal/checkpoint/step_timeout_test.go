@@ -66,3 +66,40 @@ func TestLeaderOfAnInvalidPayloadIsSkipped(t *testing.T) {
 	require.Zero(t, n.measureTimeout(c))
 	require.EqualValues(t, 1, c.GetView())
 }
+
+// The jobs take up to 400 ms, so each step exceeds its timeout.
+func TestBackupLeadersRarelySupersedeASlowView(t *testing.T) {
+	const seedCount = 11
+	envelopeCount := 0
+	for seed := range uint64(seedCount) {
+		n := newTestNetwork(t, newFixture(t, 10, 1), seed)
+		n.maxJobMillis, n.maxDelayMillis, n.previousDurations.LongestStep = 400, 50, testStepDuration
+		for self := range 8 {
+			n.addNode(self, [][]*lane.Batch{nil}, Report{}).start()
+		}
+		n.requireBundles(10 * time.Second)
+		envelopeCount += len(n.envelopes)
+	}
+	require.Less(t, envelopeCount, 2*seedCount)
+}
+
+func TestSlowViewHoldsBackOnlyScheduledLeadersForOneStep(t *testing.T) {
+	n, c := startMeasuredCoordinator(t)
+	require.False(t, c.isEarlierViewProgressing(n.now, 1), "without an envelope")
+	c.firstEnvelopeAt = n.now.Add(testStepDuration)
+	stepEnd := c.firstEnvelopeAt.Add(testStepDuration)
+	require.True(t, c.isEarlierViewProgressing(stepEnd.Add(-1), 1))
+	require.False(t, c.isEarlierViewProgressing(stepEnd.Add(-1), scheduledLeaderCount))
+	require.False(t, c.isEarlierViewProgressing(stepEnd, 1))
+	c.firstEnvelopeAt = n.now.Add(time.Hour)
+	require.False(t, c.isEarlierViewProgressing(c.firstEnvelopeAt.Add(c.voter.GetTimeout(1)), 1), "after an outage")
+}
+
+func TestLeaderKeepsTheCurrentViewAfterItsTimeouts(t *testing.T) {
+	n, c := startMeasuredCoordinator(t)
+	c.config.Self = c.leaders.GetLeader(0)
+	c.voter.AdvanceTimer(n.now, 3)
+	require.True(t, c.canLead(0))
+	c.voter.EnterView(n.now, 1)
+	require.False(t, c.canLead(0))
+}
