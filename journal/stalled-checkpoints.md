@@ -65,6 +65,8 @@ Choosing leaders by their votes was not built: a certificate's signers differ be
 
 ## What remains
 
+[A later step](outage-costs.md) has changed the figures of this section.
+
 - **The start of a cut** is near its floor, which is above 2 s in most phases of an epoch. Only one checkpoint for both live epochs, or pipelining, lowers it. Neither was built.
 - **15,000/s.** The period is 0.95 to 1.5 s. A quorum needs 86% of the running validators, and so the saturated hosts, in each of its three steps.
 - **38% cut off,** at 4,000/s: a p99 of 5.7 and 3.7 s, with 0.4% and 0.1% without an outcome. A quorum then needs 97% of the running validators.
