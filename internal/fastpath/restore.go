@@ -24,15 +24,14 @@ func (e *Engine) RestoreRecords(records []protocol.Record, restoreOther func(pro
 			}
 		}
 	}
-	isFrozen := false
+	var frozenEpochs []uint64
 	for _, record := range records {
-		isClosing := record.Epoch == e.epochs[0].number
 		var err error
 		switch {
 		case record.Kind == wire.RecordBatch && e.FindEpoch(record.Epoch) != nil:
 			err = e.restoreBatch(record, claims)
-		case record.Kind == wire.RecordFreeze && isClosing:
-			isFrozen = true
+		case record.Kind == wire.RecordFreeze && e.FindEpoch(record.Epoch) != nil:
+			frozenEpochs = append(frozenEpochs, record.Epoch)
 		default:
 			err = restoreOther(record)
 		}
@@ -40,8 +39,8 @@ func (e *Engine) RestoreRecords(records []protocol.Record, restoreOther func(pro
 			return fmt.Errorf("record of kind %d in epoch %d: %w", record.Kind, record.Epoch, err)
 		}
 	}
-	if isFrozen {
-		e.voter.RestoreFreeze()
+	for _, epoch := range frozenEpochs {
+		e.voter.RestoreFreeze(epoch)
 	}
 	return nil
 }
