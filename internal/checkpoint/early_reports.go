@@ -8,16 +8,8 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 )
 
-// With stalled rounds a validator reports the next epoch while it executes a checkpoint, or right afterwards.
-// The next leader can still be executing it too, and a dropped report would cost a retry interval.
-
-// SendNextReport signs the report of the frozen epoch after this one, and sends it to the first leader that the
-// certified proposal schedules (R28). The next Coordinator signs another report for any further leader.
-func (c *Coordinator) SendNextReport(certified *Proposal, report Report) {
-	config := &c.config
-	signed := SignReport(config.Members, config.Keyring, config.Self, c.epoch+1, report)
-	c.sendReportMessage(ReportMessage{Epoch: c.epoch + 1, Report: signed}, computeSchedule(config.Members, config.Previous, certified).Leaders[0])
-}
+// With stalled rounds a validator reports as soon as it has applied a checkpoint, which the next leader can still be executing.
+// A dropped report would cost a retry interval.
 
 // holdEarlyReport keeps one report of the next epoch for each peer. Together they are at most as large as a proposal.
 func (c *Coordinator) holdEarlyReport(from protocol.ValidatorIndex, message []byte) {

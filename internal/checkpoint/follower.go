@@ -46,15 +46,12 @@ func (c *Coordinator) sendReport(view uint32) (size int) {
 	if c.report == nil || !c.isVoting { // R13: a cosigner can have a report in its log.
 		return 0
 	}
-	return c.sendReportMessage(ReportMessage{Epoch: c.epoch, View: view, Report: c.report}, c.leaders.GetLeader(view))
-}
-
-func (c *Coordinator) sendReportMessage(message ReportMessage, leader protocol.ValidatorIndex) (size int) {
+	message := ReportMessage{Epoch: c.epoch, View: view, Report: c.report}
 	if proofs := c.config.Lanes.GetForkProofs(); len(proofs) > 0 {
 		message.ForkProofs = proofs[c.random.IntN(len(proofs)):][:1]
 	}
 	encoded := message.Encode()
-	c.config.Actions.SendAfterSync(encoded, leader) // R4
+	c.config.Actions.SendAfterSync(encoded, c.leaders.GetLeader(view)) // R4
 	return len(encoded)
 }
 

@@ -1,7 +1,6 @@
 package fastpath
 
 import (
-	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/checkpoint"
@@ -31,10 +30,6 @@ func (e *Engine) assessEpoch(now time.Time) (isReportDue bool) {
 	for _, laneIndex := range e.voter.ListImpairedLanes() {
 		e.gateway.RecordImpairment(now, laneIndex)
 	}
-	return e.isReportDue(now)
-}
-
-func (e *Engine) isReportDue(now time.Time) bool {
 	return e.voter.IsFrozen(e.epochs[0].number) || e.isGracePeriodOver(now, e.voter.GetProgress())
 }
 
@@ -46,26 +41,6 @@ func (e *Engine) FreezeEpoch() {
 	}
 	e.LogVotes()
 	e.config.Actions.AppendRecord(closing.number, wire.RecordFreeze, nil)
-}
-
-// IsOpenEpochOver reports whether the open epoch would be frozen as soon as it became the closing one, and its received batches are verified.
-func (e *Engine) IsOpenEpochOver(now time.Time) bool {
-	open, endedAt := e.epochs[1], e.getOpenEpochEnd()
-	return !endedAt.IsZero() && now.Sub(endedAt) >= stalledGracePeriod && !e.isOpenEpochForVoids() && !e.voter.IsFrozen(open.number) &&
-		!slices.ContainsFunc(open.lanes, func(live liveLane) bool { return len(live.verifying) > 0 })
-}
-
-func (e *Engine) isOpenEpochForVoids() bool {
-	return e.epochs[1].number%voidEpochInterval == 0 && !e.epochs[0].endedAt.IsZero()
-}
-
-// FreezeOpenEpoch ends the rounds of the open epoch, logs that, and returns its report (R28).
-func (e *Engine) FreezeOpenEpoch(now time.Time) checkpoint.Report {
-	open := e.epochs[1]
-	e.voter.FreezeOpenEpoch()
-	e.LogVotes()
-	e.config.Actions.AppendRecord(open.number, wire.RecordFreeze, nil)
-	return e.buildEpochReport(now, open)
 }
 
 func (e *Engine) isGracePeriodOver(now time.Time, progress snow.Progress) bool {
@@ -121,11 +96,7 @@ func (e *Engine) GetGracePeriodEnd() time.Time { return e.epochs[1].openedAt.Add
 
 // BuildReport returns every lock in the closing epoch (R7), and the votes that fit the budget. It changes nothing.
 func (e *Engine) BuildReport(now time.Time) checkpoint.Report {
-	return e.buildEpochReport(now, e.epochs[0])
-}
-
-func (e *Engine) buildEpochReport(now time.Time, epoch *Epoch) checkpoint.Report {
-	lock := snow.Confidence(e.config.Members.Parameters.LockConfidence)
+	closing, lock := e.epochs[0], snow.Confidence(e.config.Members.Parameters.LockConfidence)
 	getLevel := func(confidence snow.Confidence) checkpoint.Level {
 		switch {
 		case confidence >= lock:
@@ -136,11 +107,11 @@ func (e *Engine) buildEpochReport(now time.Time, epoch *Epoch) checkpoint.Report
 			return checkpoint.LevelNone
 		}
 	}
-	report := checkpoint.Report{ClockMillis: uint64(max(now.UnixMilli(), 0)), Lanes: make([]checkpoint.LaneReport, len(epoch.lanes))}
+	report := checkpoint.Report{ClockMillis: uint64(max(now.UnixMilli(), 0)), Lanes: make([]checkpoint.LaneReport, len(closing.lanes))}
 	budget := checkpoint.ComputeBudget(e.config.Members)
 	for laneIndex := range report.Lanes {
 		var batches []checkpoint.BatchReport
-		for _, claim := range e.voter.GetClaims(epoch.number, laneIndex) {
+		for _, claim := range e.voter.GetClaims(closing.number, laneIndex) {
 			batch := checkpoint.BatchReport{Level: getLevel(claim.Confidence)}
 			for _, exception := range claim.Exceptions {
 				if level := getLevel(exception.Confidence); level != batch.Level {
@@ -149,7 +120,7 @@ func (e *Engine) buildEpochReport(now time.Time, epoch *Epoch) checkpoint.Report
 			}
 			batches = append(batches, batch)
 		}
-		report.Lanes[laneIndex] = budget.FitLane(epoch.lanes[laneIndex].chain.GetBatches(), batches, e.voter.GetSharedLength(epoch.number, laneIndex))
+		report.Lanes[laneIndex] = budget.FitLane(closing.lanes[laneIndex].chain.GetBatches(), batches, e.voter.GetSharedLength(closing.number, laneIndex))
 	}
 	return report
 }

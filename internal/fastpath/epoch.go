@@ -94,7 +94,7 @@ func (e *Engine) AdvanceEpoch(now time.Time, applyDelay time.Duration) {
 		}
 	}
 	e.epochs[1].endedAt = e.getOpenEpochEnd()
-	e.epochs[1].awaitsVoids = e.isOpenEpochForVoids()
+	e.epochs[1].awaitsVoids = e.epochs[1].number%voidEpochInterval == 0 && !e.epochs[0].endedAt.IsZero()
 	e.setEpochs(e.epochs[1], e.newEpoch(now, 1))
 	e.epochs[1].openedAt = now.Add(-applyDelay)
 	e.logBatches()
@@ -116,7 +116,7 @@ func (e *Engine) CompleteAdvance(now time.Time) {
 	// With stalled rounds, no vote needs the others to have opened the epoch before its batches arrive.
 	e.epochs[1].isBatching = e.rounds.isStalled
 	if e.rounds.isStalled && e.env.GetPermissions().CanVote {
-		e.env.DriveCheckpoint(now, e.isReportDue(now))
+		e.env.DriveCheckpoint(now, e.isGracePeriodOver(now, e.voter.GetProgress()))
 	}
 }
 

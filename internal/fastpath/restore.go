@@ -24,14 +24,15 @@ func (e *Engine) RestoreRecords(records []protocol.Record, restoreOther func(pro
 			}
 		}
 	}
-	var frozenEpochs []uint64
+	isFrozen := false
 	for _, record := range records {
+		isClosing := record.Epoch == e.epochs[0].number
 		var err error
 		switch {
 		case record.Kind == wire.RecordBatch && e.FindEpoch(record.Epoch) != nil:
 			err = e.restoreBatch(record, claims)
-		case record.Kind == wire.RecordFreeze && e.FindEpoch(record.Epoch) != nil:
-			frozenEpochs = append(frozenEpochs, record.Epoch)
+		case record.Kind == wire.RecordFreeze && isClosing:
+			isFrozen = true
 		default:
 			err = restoreOther(record)
 		}
@@ -39,8 +40,8 @@ func (e *Engine) RestoreRecords(records []protocol.Record, restoreOther func(pro
 			return fmt.Errorf("record of kind %d in epoch %d: %w", record.Kind, record.Epoch, err)
 		}
 	}
-	for _, epoch := range frozenEpochs {
-		e.voter.RestoreFreeze(epoch)
+	if isFrozen {
+		e.voter.RestoreFreeze()
 	}
 	return nil
 }

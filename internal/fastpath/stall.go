@@ -44,7 +44,7 @@ func (e *Engine) detectFailures(now time.Time) {
 		e.sampleRoute.SetSilentShare(e.detector.GetOutageShare())
 	}
 	if e.detector.IsOutageStarting() && !e.rounds.isStalled { // The next round waits for answers that will not come.
-		e.env.DriveCheckpoint(now, e.isReportDue(now))
+		e.env.DriveCheckpoint(now, e.isGracePeriodOver(now, e.voter.GetProgress()))
 	}
 }
 

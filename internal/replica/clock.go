@@ -10,7 +10,7 @@ const maxMeasuredEpochDuration = 10 * time.Second
 // HandleSuspend implements Machine.
 func (r *Replica) HandleSuspend() {
 	r.reads.HandleSuspend()
-	r.reportedAt, r.openReportedAt = time.Time{}, time.Time{}
+	r.reportedAt = time.Time{}
 	r.networkClock.ForgetPeerClocks()
 }
 

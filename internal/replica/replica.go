@@ -104,8 +104,8 @@ type Replica struct {
 	votingSince time.Time
 	// linksQueuedAt is the latest tick in which the statuses had a queue delay.
 	linksQueuedAt time.Time
-	// These are the times of the first report of each live epoch, or zero unless this start has signed that.
-	reportedAt, openReportedAt time.Time
+	// reportedAt is zero until this start reports the closing epoch.
+	reportedAt time.Time
 	// lastReportOffset is the latest measurement of measureClockOffset, and clockOffset is its result.
 	lastReportOffset, clockOffset time.Duration
 }

@@ -9,8 +9,8 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 )
 
-// buildTimedReport returns the result of buildReport with its two clocks (R11).
-func (r *Replica) buildTimedReport(now time.Time, buildReport func(networkTime time.Time) checkpoint.Report) checkpoint.Report {
+// buildTimedReport returns the report of the closing epoch with its two clocks (R11).
+func (r *Replica) buildTimedReport(now time.Time) checkpoint.Report {
 	members := r.leases.GetSample(r.getClosingEpoch().GetNumber()).Members
 	r.networkClock.CompareWithPeers(now, slices.DeleteFunc(slices.Clone(members), func(member protocol.ValidatorIndex) bool { return member == r.config.Self }))
 	networkTime := time.UnixMilli(int64(r.networkClock.ReadMillis(now)))
@@ -20,7 +20,7 @@ func (r *Replica) buildTimedReport(now time.Time, buildReport func(networkTime t
 			r.leases.ExpireGrants(member)
 		}
 	}
-	report := buildReport(networkTime)
+	report := r.BuildReport(networkTime)
 	r.steadyClock.ObserveClock(now, report.ClockMillis)
 	report.SteadyClockMillis, report.CanLackVotes = r.steadyClock.ReadMillis(now), r.canLackVotes()
 	return report

@@ -68,7 +68,7 @@ func (p *proposalReviewer) replaceReportAfterVeto(now time.Time) {
 	if r := p.replica; p.replacedViewCount < p.vetoedViewCount && r.isVoting() && r.coordinator.HasReport() {
 		p.replacedViewCount = p.vetoedViewCount
 		r.fastPath.LogVotes()
-		r.coordinator.ReplaceReport(r.buildTimedReport(now, r.BuildReport))
+		r.coordinator.ReplaceReport(r.buildTimedReport(now))
 	}
 }
 

@@ -254,13 +254,9 @@ func (v *Voter) stepConflict(coin *coinState) (isOpen bool) {
 
 // Freeze turns each remaining preference of the closing epoch into a vote if R2 allows, and then
 // stops every rise in that epoch except by adoption (R7).
-func (v *Voter) Freeze() { v.freezeEpoch(v.epochs[0]) }
-
-// FreezeOpenEpoch does the same for the open epoch (R28).
-func (v *Voter) FreezeOpenEpoch() { v.freezeEpoch(v.epochs[1]) }
-
-func (v *Voter) freezeEpoch(epoch *epochState) {
+func (v *Voter) Freeze() {
 	v.resumeEntries() // No round need precede the freeze.
+	epoch := v.epochs[0]
 	for _, coin := range v.conflicts {
 		supported := v.findSupported(coin)
 		for _, entry := range coin.entries {
@@ -301,9 +297,9 @@ func (v *Voter) voteWithoutRivals(batch *batchState) {
 	}
 }
 
-// RestoreFreeze marks a live epoch as frozen, after its batches are restored.
-func (v *Voter) RestoreFreeze(epoch uint64) {
-	v.findEpoch(epoch).isFrozen = true
+// RestoreFreeze marks the closing epoch as frozen, after its batches are restored.
+func (v *Voter) RestoreFreeze() {
+	v.epochs[0].isFrozen = true
 	v.handleEpochChange()
 }
 

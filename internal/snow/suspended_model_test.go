@@ -64,7 +64,7 @@ func (m *suspensionModel) restartVoter() {
 		m.RestoreBatch(batch, claims[BatchKey{Epoch: batch.Epoch, Lane: batch.Lane, Height: batch.Height}])
 	}
 	if m.frozenEpoch == m.epochs[0].number {
-		m.RestoreFreeze(m.frozenEpoch)
+		m.RestoreFreeze()
 	}
 }
 
