@@ -20,7 +20,7 @@ voltra-lab simulate --reduced --checkout --wallets 300000 --timeout 6s --converg
 | To the lock | 200 to 240 | 280 to 370 |
 | To the certificate at the median validator | 230 to 260 | 270 to 350 |
 
-At 15,000/s the slowest hosts execute for 0.37 s, against 0.11 s at the median, and a hop through the machines' queues takes twice as long. An fsync is 2 ms, three times a period.
+At 15,000/s the slowest hosts execute for 0.37 s, against 0.11 s at the median, and a hop through the machines' queues takes twice as long. The five fsyncs of a period take 2 ms each.
 With a period P, the slowest payment takes about 2P + 0.5 s. At the start of a cut it takes 0.6 s in flight, 0.3 s of detection, 2P and 0.1 s.
 Nine hops give P = 0.55 s without load, so **the floor of the first window is about 2.1 s**, and about 3.2 s with the P of 1.1 s at peak load.
 
