@@ -1,0 +1,47 @@
+# Turns of connections
+
+Code: `httplimit/turns.go`, `httplimit/backlog.go`, `httplimit/saturation.go`. It extends [admission by queue delay](queue-delay-admission.md). Written by a model.
+
+## Problem
+
+With [the cheaper server](http2-server.md) alone, checkouts at three times the capacity still collapsed: the goodput by 10 s was 1,364, 809 and 249 a second.
+The Go scheduler gives each connection with input the same share as the event loop, so a vote waited for one buffer of input from every connection.
+
+## Design
+
+- Readers with input wait in a queue of their own, and only its head is in the run queue. So admitted work waits for one buffer.
+- The wait in that queue counts as queue delay, because the scheduler's own latency no longer shows the excess.
+- An overload lasts while requests are rejected. Otherwise effective rejections end it.
+- A backlog needs two ticks, and one step of over 100 ms counts as 100 ms, so a pause is no overload. A second long step within a second counts whole.
+- Waits for unpaid sales get status 429 only after the gateway has declined a payment, and tills obey `Retry-After`.
+
+**A bug on the way.** The first version kept the last wait when no reader took a turn. The gateway then stayed overloaded, and completed nothing.
+
+## Short stalls
+
+SIGSTOP at 15,000 payments/s with 5 validators, on a busy machine. The figure is the p99 of the worst second. There was no long soak.
+
+| Stopped | For 0.3 s | For 1 s |
+|---|---|---|
+| The generator | 0.6 to 0.7 s | 1.9 s |
+| One validator | At most 0.6 s | At most 0.6 s |
+| All validators | 0.8 s | 3.6 to 3.8 s, and normal after 3 to 4 s |
+
+## The normal peak
+
+`simulate --reduced --checkout --seed 2` has no decline for overload without faults. With `mixed` it has 198, for about 107,000 payments.
+
+## Links: not solved
+
+A loopback of 40 Mbit/s with a buffer of 1 s carries about 730 checkouts/s of 6.8 kB each. At 1.5 times that rate 150 to 250/s complete, and at three times almost none.
+
+| Attempt | Verdict |
+|---|---|
+| Also reject waits while the links are congested | Not kept: 7,101 final payments, against 7,833 without |
+| A `Retry-After` of 4 s | Not kept: it still collapsed |
+
+A rejected checkout puts about 2.3 kB on the link, and needs at least 1.1 kB. So at three times the capacity no gateway can keep over 61% of it, by calculation. The excess must be dropped before that link.
+
+## Changed tests
+
+`TestInputBacklogRejectsOnlyItsHTTP2ConnectionUntilItDrains` advances in steps of 100 ms, because one longer step is now a pause.

@@ -1,0 +1,27 @@
+# Many payments in one request
+
+Code: `internal/api/submit_batch.go`, `client/batch.go` and `submitBatch` of the TypeScript SDK. Written by a model.
+
+## Problem
+
+A depot uploaded its fares with one request each. A shuffled upload of 2,000 fares of one payer took 11.7 s and left 173 unknown, because the open requests all waited behind a gap.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A JSON array | Not built. The server would need a second decoder, and a shell could not append a payment |
+| **JSON Lines, with the decoder and the stages of a single submission** | Chosen. The signatures of a request are verified together, and its payments are queued by sequence number |
+| The SDK's transport merges concurrent `Submit` calls | Not built. Each payment would keep its goroutine, its timers and its hedges |
+| **One failover attempt for a group of payments** | Chosen. A payment that needs a void or a receipt leaves the group, so that logic exists once |
+| The route searches the history for a forgotten payment | Not built. That can take a second for each line, so the SDK submits such a payment alone |
+
+A group has 64 payments, or 16 above 64 validators, so that their longest proofs fit the SDK's limit for a response.
+
+## Results
+
+On a local devnet of a busy machine, `voltra payment submit-batch` took 0.375 to 0.389 s for those 2,000 fares in three runs, and 2.7 s for 20,000. None was unknown.
+
+**A request is as slow as its slowest payment.** In `bench --batch 64`, a fifth of the payments come from frequent payers, so almost every request depends on one at another gateway.
+At 60,000/s, the first declines left gaps, and each later request then waited for its whole `wait_ms` before its own declined payments were retried. The hosts were 30 to 35% busy, and almost nothing completed.
+So a response no longer waits for payments behind a gap once a line has status 429.
