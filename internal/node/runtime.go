@@ -33,13 +33,15 @@ func tuneCollector() {
 
 // tuneGC sets the collector's target from the result of the last cycle, and runs again after the next.
 func tuneGC() {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
-	var clientBytes uint64
+	// An open request has about as much heap as stack. The server counts none if one client may have all its capacity.
+	clientBytes := 2 * samples[3].Value.Uint64()
 	if server := runningServer.Load(); server != nil {
-		clientBytes = uint64(server.GetClientMemoryBytes())
+		clientBytes = max(clientBytes, uint64(server.GetClientMemoryBytes()))
 	}
-	debug.SetGCPercent(computeGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64(), clientBytes))
+	// The runtime applies the percentage to the stacks too.
+	debug.SetGCPercent(computeGCPercent(samples[0].Value.Uint64()+samples[2].Value.Uint64(), samples[1].Value.Uint64(), clientBytes))
 	// The sentinel holds a pointer, which keeps the runtime from allocating it together with live objects.
 	// A cleanup would not do: it is queued on one processor, and stays there if threadPolicy then removes that processor.
 	runtime.SetFinalizer(new(*byte), func(**byte) { tuneGC() })
