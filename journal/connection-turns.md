@@ -17,6 +17,21 @@ The Go scheduler gives each connection with input the same share as the event lo
 
 **A bug on the way.** The first version kept the last wait when no reader took a turn. The gateway then stayed overloaded, and completed nothing.
 
+## Checkouts at three times the capacity
+
+Five validators on two cores pass a p99 of 2 s near 2,900 checkouts/s in a ramp, against 1,400 before. **The goodput still does not stay at 90% of that (KB24).**
+These are two runs of `bench --checkout --validator-cores 2 --wallets 500000 --timeout 8s --rate 1000 --surge-rate 8700 --surge-seconds 60 --seconds 68`, with the later [interim steps](interim-steps.md). Another scenario used other cores of the machine.
+
+| Goodput by 10 s | p99 of the fifth second after the end | The generator's lag, p99 |
+|---|---|---|
+| 2,354; 1,100; 913; 2,497; 2,946; 2,947 | 1.9 s | 1.8 s |
+| 1,305; 1,780; 1,290; 753; 960; 2,421 | 3.3 s | 1.6 s |
+
+## Memory
+
+The collector's extra headroom ignored open requests if one client may have all the capacity, and its percentage also applies to stacks. Both now count.
+In three alternating runs of `saturation-5`, the runtime held 394 to 417 MiB before and 318 to 370 MiB after, in the three cycles with the largest live heap. That is not the peak of resident memory, and the runs were stopped before their verdict, so KB960 stays open.
+
 ## Short stalls
 
 SIGSTOP at 15,000 payments/s with 5 validators, on a busy machine. The figure is the p99 of the worst second. There was no long soak.

@@ -26,6 +26,19 @@ Together those were as much protocol code as a server, and depended on a depreca
 - A body of up to 16 KiB that waits only for the connection is copied, and its handler ends. That replaces the read-ahead for a burst of queries.
 - The reader pauses while 16 handlers have not started, or while the output has no room. That replaces the limits on dispatched requests, on queued responses and on the memory of rejections.
 
+## Results
+
+At 20,000 payments/s a validator of five used 1.32 to 1.45 cores before, and 0.97 to 1.13 with this server and the smaller savings that followed it: three alternating runs of d20519fb and 3b1057df, as in the
+[benchmarks](../docs/reference/benchmarks.md#submissions). Each gateway has 4,000 submissions/s there, so that is 65 to 94 us less for each, or about half of the 170 us. Those savings were not measured singly:
+account lookups outside the event loop, a prefetch in the gateway's tick, and a smaller stack frame.
+
+**The event loop now sets the highest rate.** It takes 11 to 16 us for each payment of the network, which bounds five validators near 60,000 to 65,000/s, also with batches. Its profile is flat:
+attestations 24%, the gateway's tick 22%, admission 19%, packing 12%, decided payments 11%.
+
+**A wrong figure.** The first run on a new virtual machine left 34% without an outcome at 45,000/s with the old server. On a machine that had first written to its memory, none of three runs left any.
+
+h2spec passes 133 of 145 cases, against 137 with the filter and the library.
+
 ## Changed tests
 
 | Test | Change |

@@ -22,6 +22,9 @@ A group has 64 payments, or 16 above 64 validators, so that their longest proofs
 
 On a local devnet of a busy machine, `voltra payment submit-batch` took 0.375 to 0.389 s for those 2,000 fares in three runs, and 2.7 s for 20,000. None was unknown.
 
-**A request is as slow as its slowest payment.** In `bench --batch 64`, a fifth of the payments come from frequent payers, so almost every request depends on one at another gateway.
-At 60,000/s, the first declines left gaps, and each later request then waited for its whole `wait_ms` before its own declined payments were retried. The hosts were 30 to 35% busy, and almost nothing completed.
-So a response no longer waits for payments behind a gap once a line has status 429.
+The [benchmarks](../docs/reference/benchmarks.md#submissions) have the cost and the rates.
+
+**A request is as slow as its slowest payment (KB940).** In `bench --batch 64`, a fifth of the payments come from frequent payers, so almost every request depends on one at another gateway.
+From 60,000/s, declines leave gaps, and each later request waits for its whole `wait_ms` before its own declined payments are retried. The hosts are then only 30 to 37% busy.
+
+**Not kept:** a response that no longer waits for payments behind a gap once a line has status 429. At 60,000/s, 18% still had no outcome, and the median call took its whole 8 s.
