@@ -80,3 +80,15 @@ func TestNormalPathWaitsForTheRegisteredEpoch(t *testing.T) {
 	f.TickRestart(f.now)
 	f.requirePhase(PhaseClearingMark, true)
 }
+
+func TestNormalPathCountsFromADiskThatIsAheadOfTheReplies(t *testing.T) {
+	f := newFixture(t, 7, Config{IsStale: true})
+	f.sendReplies(1, 6, Progress{HighestNumber: testStartNumber - BindingEpochCount, IsVoting: true})
+	f.TickRestart(f.now)
+	f.applyCheckpoint(testStartNumber + BindingEpochCount - 1)
+	f.TickRestart(f.now)
+	f.requirePhase(PhaseStale, true)
+	f.applyCheckpoint(testStartNumber + BindingEpochCount)
+	f.TickRestart(f.now)
+	f.requirePhase(PhaseClearingMark, true)
+}

@@ -54,7 +54,9 @@ func (m *Machine) tickFollower(now time.Time) {
 	}
 	m.tickCosigning(now)
 	if m.resumeNumber == 0 && m.counts.votingCount >= m.countNormalPathReplies() {
-		m.resumeNumber = max(m.counts.highestVoting+BindingEpochCount, m.config.FirstStampNumber) // R19
+		// A disk that was restored from an archive can be ahead of every voting validator.
+		highestNumber := max(m.counts.highestVoting, m.startNumber)
+		m.resumeNumber = max(highestNumber+BindingEpochCount, m.config.FirstStampNumber) // R19
 	}
 	m.hasVotingQuorum = m.hasVotingQuorum || m.counts.votingCount-m.counts.resumingCount >= m.parameters.Quorum
 	isNormalPathDone := m.IsNormalPathDone()
