@@ -16,8 +16,14 @@ import (
 
 // Validator 4 loses every status about a payment, and then gets only statuses about another lane.
 func TestReaderWithALongerTickServesNoOldAccount(t *testing.T) {
-	for _, validatorCount := range []int{5, 10} {
-		n := startTestNetwork(t, validatorCount, 3)
+	for _, test := range []struct {
+		validatorCount int
+		hasFixedRounds bool
+	}{{5, false}, {10, false}, {5, true}, {10, true}} {
+		n := startTestNetwork(t, test.validatorCount, 3)
+		if test.hasFixedRounds {
+			n.fixRounds()
+		}
 		n.runFor(fastpath.RefreshInterval)
 		n.waitUntil("a refresh", func() bool { return n.now.Equal(n.now.Truncate(fastpath.RefreshInterval)) })
 		reader, spend, start := n.replicas[4], n.createPayment(1, 100), n.now

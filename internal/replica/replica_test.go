@@ -40,7 +40,15 @@ func listConfidences(machine *Replica, spend *lane.Payment) (confidences []snow.
 
 // R4: after every tick, a power loss keeps each vote, decision, freeze and report that has left.
 func TestPowerLossKeepsEverythingThatWasSent(t *testing.T) {
-	n := startTestNetwork(t, 5, 1)
+	t.Run("interim steps", func(t *testing.T) { checkPowerLossAtEachTick(t, startTestNetwork(t, 5, 1)) })
+	t.Run("fixed rounds", func(t *testing.T) {
+		n := startTestNetwork(t, 5, 1)
+		n.fixRounds()
+		checkPowerLossAtEachTick(t, n)
+	})
+}
+
+func checkPowerLossAtEachTick(t *testing.T, n *testNetwork) {
 	n.runFor(300 * time.Millisecond)
 	spend, rivals := n.createPayment(1, 1), [2]*lane.Payment{n.createPayment(2, 1), n.createPayment(2, 2)}
 	n.submitPayment(0, spend)
