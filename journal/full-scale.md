@@ -234,3 +234,16 @@ It is worse than [the run of 583932b](earlier-benchmarks.md#2000-validators-with
 
 **Question.** Do 512 validators on 64 machines collapse as 2,000 did? If so, does a longer first retry timeout prevent it, and at which rate does it start when the load rises in steps?
 They have the same sample, lanes and validators per core, at under a third of the cost. One machine cannot answer it, since each validator needs over half a core at 15,000 payments/s, and the simulator missed the collapse.
+
+**Result: they collapse too, although these machines had IFMA.** Three networks took 85 core-hours, so this is the size at which to try a fix. [The manual](../docs/reference/benchmarks.md#512-validator-processes) has the rising load.
+The first two networks began with a fifth lying (`mixed`) at 15,000 payments/s: 10 s of warm-up and 15 s measured, once each. Their batchers differ, and the first had four faulty ones against one.
+
+| Build | No outcome | Duplicates | To an entry, median | Round | Cores | Load machines' lag, p99 |
+|---|---|---|---|---|---|---|
+| 2a59f4e5 | 94% | 18% | 2.1 s | 204 ms | 0.66 | 3.8 s |
+| With a first retry after eight rounds, and the leaders' rules for slow views | 27% | 3% | 1.0 s | 203 ms | 0.65 | 1.8 s |
+
+- **Early retries made the collapse deep, but are not its only cause.** Without them the rounds are as slow, and so are the checkpoints, at 10 to 13 s.
+- **What remains looks like processor time.** A round takes 114 ms at 7,500 payments/s with liars, 123 ms at 11,250, and 190 ms at 15,000. The event loop has 57% of a validator's time, and counting statuses 16%.
+  In the two profiles of the second network, an aggregator of batch certificates verified answers in its event loop, for 7% of their total. We did not test whether that matters.
+- **A lead that was not tried.** A second entry of a ranged payment can get another coin, and is then an exception in every status. All checkouts are ranged, and the runs that did not congest had exact payments.
