@@ -42,6 +42,7 @@ The whole list has not run again. These are all later results.
 | 00a40ee3 | 10 cores, load average 40 to 90 | 24 scenarios with kills, pauses, erased disks, cuts, liars and archives, among them `retail`, `rolling-upgrade` and `membership` | Passed |
 | e52ce991 | 32 quiet cores | `membership-large`, `handover-large`, `large-liars`, `large-outages` | Passed |
 | | | `saturation-5`, `sustained-processors` | Failed only on memory |
+| 55a13bf0 | 10 cores | `kill-leaders`, `pause-leaders`, `liars` | Passed |
 
 ### Memory in a surge
 
@@ -60,6 +61,7 @@ A recorder that shares no checker with the lab ran random kills, power losses, p
 | 32888cc4 | 5, with restores and vouches | 327,208 |
 | 84769eac | 10, with liars | 381,475 |
 | db38de6f | 10, with liars | 602,201, of 56,475 payments and voids |
+| 55a13bf0 | 10, with liars | 410,276, of 35,675 payments and voids |
 
 ### Data of the last release
 

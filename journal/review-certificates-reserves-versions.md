@@ -30,6 +30,8 @@ Most are by reading. The table says where a test or a run supports one.
 | Steps between rounds, 84769eac and its successor | A step needs the permission to vote, and is logged before its status. Such a status repeats every lock of its window, with a round to spare. Received batches count only toward a first vote |
 | Streams and histories of an archive | Each segment is proven between two consecutive certified balances, and a grant needs the present signer. A lying archive can only delay a follower |
 | The age of a stall, 00a40ee3 (R13) | The f+1 earliest times include an honest one, and the wait of the stale test is unchanged |
+| Slow views, attestors and parity in an outage, and the window of a lane | They change no vote rule or threshold. A leader can now propose twice in one view, but followers vote once. Their measured gains were not checked |
+| The normal path of a disk that is ahead (R13) | It only delays the first vote, by at most one checkpoint within the fault bound |
 | Refunds, abc43d87 | The sale ID covers the payer, the payee and the amount, and an amount is reserved before it is signed |
 | Wire versions, d12f6db7 | A member without the active version stores no checkpoint. The version of a peer is stored before its session is confirmed, which matters once a frame depends on it |
 | Motions, 909df370 and e730a8e4 | Encodings, counters and the separate effect of each entry. Two peers can list one transport key, but the MAC covers both peer IDs and the header, so no handshake can be relayed or reflected |
