@@ -46,6 +46,23 @@ A second one also held throughout an outage, and failed `TestStatusesDoNotSustai
 With all rows, a run of 11 s at 15,000/s has 2.20 / 3.87 s, and 1 payment without an outcome in 8 s. From 6.5 s after the cut, the p99 of a half second is 1.9 to 2.2 s.
 With a fifth crashing instead, the run of 5 s has 1.06 / 2.30 s after the second row.
 
+## 130 processes
+
+Real validators on 32 cores of an EPYC without AVX-512, with continental delays and 1,472-byte datagrams. The versions ran alternately, on seeds 1 to 3.
+
+```sh
+common='--validators 130 --wallets 100000 --rate 1000 --checkout --timeout 8s --warm-up 3s'
+voltra-lab bench $common --seconds 12 --partition-percent 30 --partition-at 1 --partition-seconds 11
+voltra-lab bench $common --seconds 10 --faulty crash
+```
+
+| Worst window's p99, s | e52ce991 | 55a13bf0 |
+|---|---|---|
+| 30% cut off | 8.18, 1.79, 2.23 | 1.73, 1.73, 1.76 |
+| A fifth crashing | Not run | 0.81, 0.84, 0.76 |
+
+Every payment had an outcome, except 76 in the first run of e52ce991. That run waited longest for its host's processors, so its 8.18 s are no evidence of a gain.
+
 ## Slow views
 
 In the congested run of 2,000 validators, exceptions made a report 3 to 4.5 kB, and nearly every loaded epoch had two or more valid proposals. No validator logged a withheld vote.
