@@ -58,3 +58,24 @@ So 600 ms needs rounds of about 30 ms, and the links alone take 35. With the 88 
 
 - **A status and a shard stop sharing a datagram at rounds of about 95 ms.** Beyond that, 800 to 1,000 more datagrams a second keep the rounds at 110 ms. Without tills and proofs the network stays below that point, at 887 / 1,122 ms.
 - **Processor time** is signatures 0.14, datagrams 0.10, the loop 0.19 and the log, indexes and collector 0.06 core. In the replica's profile, counting statuses is 30%, adding batches 17% and finality 10%, all of it cache misses and bit decoding. None was made cheaper.
+
+## The collapse on real machines
+
+2,000 real validators with AVX2 collapsed with these changes, although the table above predicted a p99 near 2 s. Their records show rounds of 160 to 205 ms, 160,000 undecided entries and statuses of 1.6 kB.
+The mean receive delay was over 120 ms on 13% of the hosts, and over 600 ms on 5%. The lanes were uneven, also without liars: two or three had 512 to 4,600 entries in an epoch in which another had 45,000.
+The records have no counts of paused lanes or of the lock budget, so **the first cause is not established.**
+
+`--validators 208 --seed 2 --slowdown 2.2 --warm-up 2s --seconds 7 --timeout 3s` gives a similar state, with four faulty batchers. One run each:
+
+| Variant | Final in time, of 105,905 | Most undecided entries | Largest sampled status, bytes | Rises without lock budget |
+|---|---|---|---|---|
+| Before | 42,206 | 39,887 | 1,746 | 663 |
+| No pause of flooded lanes | Stopped early | 59,200 | 1,449 | 440,000 |
+| **A batcher waits while 12 full batches are undecided** | 52,159 | 35,724 | 1,106 | 4 |
+| The same with 8 | 49,662 | 22,471 | 594 | 0 |
+
+The window bounds the undecided entries of an epoch's honest lanes at 49,000 with the default caps. It does not end the congestion. With 8 it already holds lanes back at the usual slowdown, which raised the p99 of seed 3 from 2.6 to 2.9 s; 12 was not run there.
+
+- *Wrong guess: honest lanes are paused as flooded.* The simulator paused only faulty ones, and is much worse without the pause. The uneven lanes of the real run stay unexplained.
+- *Wrong guess: cold gateways retry too early.* A timeout of at least eight rounds changed the duplicates from 11.2% to 10.5%, and the p99 from 2.6 to 2.8 s.
+- Those runs of seed 3 had 3 s of warm-up, and gateways that learn their timeout as slowly as one of 2,000. **A reduced gateway learns 7.8 times faster,** and also finds faulty lanes sooner, so the results above are optimistic.

@@ -62,7 +62,7 @@ func (e *Engine) sealBatch(now time.Time) {
 		return
 	}
 	limit := e.lanes.ownBudget.CountPayments(now)
-	if limit <= 0 || e.isLanePaused(laneIndex, e.config.Self) {
+	if limit <= 0 || e.isWindowFull(epoch, laneIndex) || e.isLanePaused(laneIndex, e.config.Self) {
 		return
 	}
 	e.interim.hasForward = false
@@ -87,6 +87,16 @@ func (e *Engine) sealBatch(now time.Time) {
 		e.broadcastBatch(batch)
 		e.AddVerifiedBatch(batch)
 	})
+}
+
+// windowBatchCount full batches are what a lane earns in 1.2 s, which exceeds the usual time of a decision.
+const windowBatchCount = 12
+
+// isWindowFull reports whether a lane of a large network must wait for the decisions of its batches. Each undecided batch
+// costs every validator bytes and time in every round, so more of them would only slow the rounds further. The backlog stays
+// with the gateways instead, whose admission sees it. Stalled rounds decide nothing, and checkpoints then need the batches.
+func (e *Engine) isWindowFull(epoch *Epoch, laneIndex int) bool {
+	return e.sampleRoute != nil && !e.rounds.isStalled && e.voter.CountUndecided(epoch.number, laneIndex) >= windowBatchCount*epoch.rules.MaxBatchPayments
 }
 
 // repeatLeftOutBatches gives the open epoch the payments of this validator's batches that the first proposal omits.

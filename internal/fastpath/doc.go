@@ -43,7 +43,8 @@
 // tick at most. In a larger network it seals shortly before each round, and also in each tick while its batches are full.
 // Sealing once a round gives a relay one shard for each status, however long the
 // round takes. If a batch would be slightly too large for those datagrams, its newest payments wait for the next batch
-// (relay.go). Voids get batches of their own. Above 128 validators, a void without a proof needs the closing epoch, and
+// (relay.go). It also waits while 12 full batches of its lane are undecided. Voids get batches of their own.
+// Above 128 validators, a void without a proof needs the closing epoch, and
 // so takes up to about 2 s (voids.go).
 //
 // # The end of an epoch

@@ -53,6 +53,17 @@ func (v *Voter) isVoteSplit(coin *coinState) (isSplit bool) {
 	return isSplit
 }
 
+// CountUndecided returns the number of entries in the undecided batches of one chain of a live epoch.
+func (v *Voter) CountUndecided(epoch uint64, laneIndex int) (count int) {
+	chain := &v.findEpoch(epoch).lanes[laneIndex]
+	for _, batch := range chain.batches[chain.firstOpen:] {
+		if batch.confidence < v.beta {
+			count += len(batch.Payments)
+		}
+	}
+	return count
+}
+
 // GetProgress returns the current Progress.
 func (v *Voter) GetProgress() Progress {
 	progress := Progress{
