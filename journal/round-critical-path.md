@@ -74,8 +74,10 @@ The records have no counts of paused lanes or of the lock budget, so **the first
 | **A batcher waits while 12 full batches are undecided** | 52,159 | 35,724 | 1,106 | 4 |
 | The same with 8 | 49,662 | 22,471 | 594 | 0 |
 
-The window bounds the undecided entries of an epoch's honest lanes at 49,000 with the default caps. It does not end the congestion. With 8 it already holds lanes back at the usual slowdown, which raised the p99 of seed 3 from 2.6 to 2.9 s; 12 was not run there.
+The window bounds the undecided entries of an epoch's honest lanes at 49,000 with the default caps. It does not end the congestion. With 8 it already holds lanes back at the usual slowdown, which raised the p99 of seed 3 from 2.6 to 2.9 s. With 12 and 5 s of warm-up, seeds 3 and 4 had 1,338 / 1,737 and 1,386 / 2,142 ms.
+When a decision takes T seconds, above 1.2, a lane carries at most 1.2/T of its rate. No real host has run the window.
 
 - *Wrong guess: honest lanes are paused as flooded.* The simulator paused only faulty ones, and is much worse without the pause. The uneven lanes of the real run stay unexplained.
-- *Wrong guess: cold gateways retry too early.* A timeout of at least eight rounds changed the duplicates from 11.2% to 10.5%, and the p99 from 2.6 to 2.8 s.
-- Those runs of seed 3 had 3 s of warm-up, and gateways that learn their timeout as slowly as one of 2,000. **A reduced gateway learns 7.8 times faster,** and also finds faulty lanes sooner, so the results above are optimistic.
+- **A retry now waits at least eight rounds,** because a gateway with 7.5 payments a second learns a longer delay only after seconds. In the simulator that changed the duplicates from 11.2% to 10.5%, and the p99 from 2.6 to 2.8 s, so I reverted it.
+  That was wrong: on [512 real validators](full-scale.md), together with the fixes of slow views, the duplicates fell from 18% to 3%. It is back.
+- Those runs of seed 3 had 3 s of warm-up. A reduced gateway now learns its timeout as slowly as one of 2,000. In the table of results it learned 7.8 times faster, and it still finds faulty lanes sooner, so those figures are optimistic.

@@ -45,6 +45,7 @@ type Gateway interface {
 	RecordBatch(laneIndex int)
 	RecordEntries(now time.Time, payments []lane.Payment)
 	SetVerificationDelay(delay time.Duration)
+	SetRoundInterval(interval time.Duration)
 	RecordImpairment(now time.Time, laneIndex int)
 	RecordRoundTimeout()
 	RecordOutage(isOutage bool)

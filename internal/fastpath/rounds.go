@@ -182,6 +182,11 @@ func (e *Engine) finishRound(now time.Time) {
 	}
 	e.config.Attestor.Tick(now)
 	e.gateway.SetVerificationDelay(e.MeasureVerificationDelay(now) + e.measureSealingPause(now))
+	if e.sampleRoute != nil && !rounds.isStalled {
+		e.gateway.SetRoundInterval(rounds.meanInterval)
+	} else {
+		e.gateway.SetRoundInterval(0)
+	}
 	e.gateway.RecordOutage(e.detector.GetCondition() == peerhealth.RoundsFailing)
 	e.gateway.Tick(now, rounds.isStalled)
 	e.planInterimSteps()

@@ -17,7 +17,8 @@
 //   - The lane is silent, or its batcher's statuses stop. An honest batcher seals empty batches while the other lanes
 //     are busy, so silence is a fault.
 //   - The batcher censors a payment. The gateway retries in two other lanes after a timeout that follows its measured
-//     delays, doubles while whole rounds are late, and includes its own backlog of verifications. If the retry wins,
+//     delays, is at least eight rounds in a large network,
+//     doubles while whole rounds are late, and includes its own backlog of verifications. If the retry wins,
 //     the mark lasts for about a term. Retries that lose use up a budget.
 //   - An entry stays undecided for that timeout, and lags the median lane by three rounds (snow/lag.go). Only such a
 //     payment gets a second entry: batchers check the lag too.

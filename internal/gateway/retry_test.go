@@ -98,3 +98,11 @@ func TestEntryOfALaterEpochGetsItsOwnTimeout(t *testing.T) {
 		t.Fatal("an entry of two ticks' age is retried")
 	}
 }
+
+func TestRetryTimeoutCoversEightRoundsOfALargeNetwork(t *testing.T) {
+	g := &Gateway{router: newRouter(8, 1)}
+	for interval, expected := range map[time.Duration]time.Duration{0: initialTimeout, 100 * time.Millisecond: 800 * time.Millisecond, time.Second: maxTimeout} {
+		g.SetRoundInterval(interval)
+		require.Equal(t, expected, g.router.getTimeout())
+	}
+}

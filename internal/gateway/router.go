@@ -17,6 +17,9 @@ const (
 	minTimeout     = 250 * time.Millisecond
 	maxTimeout     = 2 * time.Second
 
+	// An entry that travels inside statuses takes about half of minTimeoutRounds.
+	minTimeoutRounds = 8
+
 	// A lane that misses a deadline is avoided for suspectTime. If the retry then finishes first,
 	// it is avoided for avoidTime, which is about a term, or until its batcher changes.
 	suspectTime = 2 * time.Second
@@ -43,6 +46,10 @@ type router struct {
 	lanes       []laneHealth
 	batchCount  int
 	medianDelay time.Duration
+	// gatewayCount is how many gateways this one stands for. It learns as slowly as each of them.
+	gatewayCount float64
+	// roundInterval is the latest argument of SetRoundInterval.
+	roundInterval time.Duration
 	// verificationDelay is the latest argument of SetVerificationDelay.
 	verificationDelay time.Duration
 	// neededLaneCount is the number of lanes that carry the present load of the network.
@@ -64,7 +71,7 @@ type laneHealth struct {
 
 func newRouter(laneCount int, gatewayCount float64) router {
 	return router{
-		lanes: make([]laneHealth, laneCount), medianDelay: initialTimeout / 2,
+		lanes: make([]laneHealth, laneCount), medianDelay: initialTimeout / 2, gatewayCount: gatewayCount,
 		retryBudget: maxRetryBudget, duplicateBudget: retrybudget.New(baseDuplicateBalance * gatewayCount),
 	}
 }
@@ -101,6 +108,10 @@ func (g *Gateway) RecordImpairment(now time.Time, laneIndex int) {
 // plus the time for which all batchers have paused.
 // The gateway sees every entry that much later, which is no fault of a lane.
 func (g *Gateway) SetVerificationDelay(delay time.Duration) { g.router.verificationDelay = delay }
+
+// SetRoundInterval tells the gateway the usual time between rounds, if batches travel inside statuses. A gateway of a large
+// network has a few payments a second, so its own delays follow a change of the load only after seconds.
+func (g *Gateway) SetRoundInterval(interval time.Duration) { g.router.roundInterval = interval }
 
 // AvoidBatchers avoids each lane whose batcher isSilent until the given time.
 func (g *Gateway) AvoidBatchers(until time.Time, isSilent func(protocol.ValidatorIndex) bool) {
@@ -204,13 +215,13 @@ func (r *router) chooseLane(now time.Time, candidate *lane.Payment, triedLanes u
 }
 
 func (r *router) getTimeout() time.Duration {
-	return min(max(2*r.medianDelay, minTimeout)<<min(r.slowTickCount, 1), maxTimeout)
+	return min(max(max(2*r.medianDelay, minTimeout)<<min(r.slowTickCount, 1), minTimeoutRounds*r.roundInterval), maxTimeout)
 }
 
 // recordDelay moves the estimate of the median one step toward delay.
 func (r *router) recordDelay(delay time.Duration) {
 	const stepDivisor = 16
-	step := r.medianDelay / stepDivisor
+	step := time.Duration(float64(r.medianDelay) / stepDivisor / r.gatewayCount)
 	r.medianDelay = min(max(r.medianDelay+min(max(delay-r.medianDelay, -step), step), minTimeout/2), maxTimeout/2)
 }
 
