@@ -81,6 +81,16 @@ func TestLightLoadPassesOnSaturatedProcessors(t *testing.T) {
 	require.EqualValues(t, minProcessorLimit, m.Limit)
 }
 
+func TestLeastLimitOfSaturatedProcessorsFallsWithTheValidatorCount(t *testing.T) {
+	for validatorCount, expectedLimit := range map[int]float64{25: minProcessorLimit, 100: 4, 2000: minLimit} {
+		controller := NewController(testMaxLimit, validatorCount, 1)
+		for range 100 {
+			controller.AdjustLimit(maxStep, 20, Delays{ResourceProcessors: 3 * TargetDelay})
+		}
+		require.Equal(t, expectedLimit, controller.Limit)
+	}
+}
+
 func TestOnlyOverAThirdOfTheSampleCanStateADelay(t *testing.T) {
 	now := time.Unix(1000, 0)
 	for _, sampleSize := range []int{1, 4, 5, 6, 80} {

@@ -15,7 +15,7 @@ const (
 	usageWindow = 5 * TargetDelay
 
 	// minLimit is the least limit. Declines would not relieve processors that other work has saturated, so those always get
-	// minProcessorLimit, which is about 150 payments/s, and the processors of a whole network get minNetworkLimit.
+	// minProcessorLimit, which is about 150 payments/s, up to minNetworkLimit for all validators together.
 	minLimit, minProcessorLimit, minNetworkLimit = 2, 16, 400
 
 	// MinRetryAfter is State.RetryAfter at the start of an overload. It then is half of the overload's duration, up to MaxRetryAfter.
@@ -62,9 +62,9 @@ type Controller struct {
 // NewController returns the Controller of a gateway that has the load of gatewayCount among validatorCount.
 func NewController(maxLimit float64, validatorCount int, gatewayCount float64) Controller {
 	least := minLimit * gatewayCount
+	leastForProcessors := max(least, min(minNetworkLimit/float64(validatorCount), minProcessorLimit*gatewayCount))
 	return Controller{State: State{Limit: maxLimit, RetryAfter: MinRetryAfter}, baseLimit: maxLimit, maxLimit: maxLimit, minLimits: [...]float64{
-		ResourceLanes: least, ResourceLinks: least, ResourceProcessors: minProcessorLimit * gatewayCount,
-		ResourceSample: max(least, min(minNetworkLimit/float64(validatorCount), minProcessorLimit*gatewayCount)),
+		ResourceLanes: least, ResourceLinks: least, ResourceSample: leastForProcessors, ResourceProcessors: leastForProcessors,
 	}}
 }
 
