@@ -44,7 +44,7 @@ SIGSTOP at 15,000 payments/s with 5 validators, on a busy machine. The figure is
 
 ## The normal peak
 
-`simulate --reduced --checkout --seed 2` has no decline for overload without faults. With `mixed` it has 198, for about 107,000 payments.
+`simulate --reduced --checkout --seed 2` has no decline for overload without faults. With `mixed` it has 198, for about 107,000 payments. Both runs precede the [lower least limit](queue-delay-admission.md#the-least-limit-of-a-large-network).
 
 ## Links: not solved
 

@@ -88,6 +88,20 @@ The causes of the misses are inferred, not traced:
 
 A stall of fsync and a few slow hosts were not tested.
 
+## The least limit of a large network
+
+In a congested run of 2,000 processes, 1,525 gateways declined payments for their processors, and yet over 5,000 payments/s got an entry. The least limit for that cause was 16 at any size.
+With 2.8 s to an entry, that admits 9,000 payments/s at 1,600 gateways. This cause is inferred, because the records hold no limits. The least limit is now that of the sample, 400 / n from 2 to 16.
+
+These are single runs of `simulate --reduced --checkout --faulty mixed --double-spend-percent 1 --seed 2 --warm-up 4s --seconds 4 --timeout 5s --convergence-timeout 3s`. All four failed that short convergence check. None collapsed, so the effect on a collapse is not measured.
+
+| Flag | Least limit | p50 / p99, ms | Without an outcome | Declined requests | Peak of pending entries |
+|---|---|---|---|---|---|
+| | 16 | 1,346 / 2,296 | 0 | 167 | 18,749 |
+| | 2 | 1,339 / 2,254 | 1 | 1,000 | 18,752 |
+| `--slowdown 2.2` | 16 | 2,493 / 4,609 | 116 | 28,873 | 38,827 |
+| `--slowdown 2.2` | 2 | 2,300 / 4,468 | 157 | 35,886 | 28,379 |
+
 ## Changed tests
 
 | Test | Change |
