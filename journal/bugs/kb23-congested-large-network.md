@@ -50,3 +50,5 @@ Tills for 10% raised a p99 of 2.6 s on already full links to 3.0 s, which isolat
 
 The loop of retries and avoided lanes is [weaker now](../lanes-in-a-congestion.md), but reduced runs with liars and checkouts still congest. Expected failure: `TestLyingFifthKeepsTheLatencyOnNearlySaturatedProcessors`.
 With those changes and the [egress scheduler](../egress.md), the test of old bundles passes with all eight seeds.
+
+**With checkouts it is worse at full size,** and [512 validators reproduce it](../full-scale.md#a-smaller-network-for-the-collapse). A later first retry removes most duplicates, and the rounds stay slow.
