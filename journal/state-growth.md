@@ -20,7 +20,17 @@ A complete chunk of 32,768 created keys never changes, and every later manifest 
 | A mapped cache beside complete images | Saves memory, but no disk and no download |
 | **Complete chunks in one file, written with the images** | Chosen. The manifest verifies it, so it needs no header, checksum or recovery step. An earlier image is one that needs nothing from it, so nothing has to be converted |
 
-The price is that both images now depend on one copy of the keys. Damage to it costs a state sync of the accounts and of the damaged chunks, where the older image used to suffice.
+The first version had one key file. That was a mistake (KB741): both images depended on it, so in a network of one a flipped bit made the start discard them and their log.
+The invariant is that one damaged file loses no confirmed data, and that a start removes no intact image that it could not reach.
+
+| Option | Verdict |
+|---|---|
+| Parity chunks in a second file | An eighth more disk, but it does not survive the loss of the key file as a whole |
+| Data and parity striped over several files | Survives that, but the last stripe is rewritten in place, which needs its own crash protocol |
+| Move the unusable files aside, and sync from peers | Needs no operator, but the start has by then marked the disk stale and discarded history, so moving them back restores less |
+| **A mirror, and a refused start if both copies of a chunk are lost** | Chosen. 32 more bytes of disk an account, as two complete images had, and none of memory or download |
+
+An image used to be rewritten every 4 minutes, which removed latent damage. The key files are not, so each image writer verifies a 64th of both.
 
 The state reads those chunks through a mapping of the file. Its pages can be evicted and read again, so a verification at the start is not enough: a damaged key would make an account look absent.
 Each cache line of two keys therefore has a 4-byte checksum in private memory, and a mismatch stops the process.
@@ -85,7 +95,6 @@ The soak has not been repeated since the new [HTTP/2 server](http2-server.md) an
 
 - The target of 5 s for a restart is missed by a tenth with a whole interval of ranged payments, and by more just before an image is complete. With 200 million accounts the restore alone takes 11 s. A start with a cold page cache was not measured.
 - `min_first_deposit` is not a price (KB740). Its default is now 1.00, but a new account can pass its whole deposit on, so the value only sets the capital for a given rate of creation. A bound needs a fee or a balance that cannot be spent.
-- The keys have one copy on each disk (KB741).
 - Single windows of the benchmarks had a p99 of 3 to 4 s, and in one run 14 s (KB742). Some were at the first load or at the return of a validator. The times fit gateways that answer a short stall with `Retry-After: 4`, but the stalls were not traced.
 - The manifest of an image is built in its checkpoint, and has 32 bytes for each chunk: 0.3 MB at 200 million accounts.
 - Peers keep at most four images. If others request the newer ones, the accounts must arrive within three intervals, which at 200 million needs slightly more than the log's rate.

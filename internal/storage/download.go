@@ -50,7 +50,7 @@ func (s *Store) loadDownload() error {
 	return nil
 }
 
-// BeginDownload starts the download of image number, or resumes it. It keeps each valid chunk of the key file, of the
+// BeginDownload starts the download of image number, or resumes it. It keeps each valid chunk of the key files, of the
 // newest image and of the download of any other image, which it then discards. The result of the stale test must be durable (R13).
 func (s *Store) BeginDownload(number uint64, descriptor *imagefile.Descriptor) (*Download, error) {
 	if stored := s.storedNumber.Load(); number <= stored {
@@ -84,11 +84,17 @@ func (d *Download) collectChunks(descriptor *imagefile.Descriptor) (err error) {
 			sources = append(sources, source)
 		}
 	}
-	if err := errors.Join(d.openFile(descriptor), images.keys.DiscardCache()); err != nil {
+	if err := errors.Join(d.openFile(descriptor), images.keys.primary.DiscardCache(), images.keys.mirror.DiscardCache()); err != nil {
 		return err
 	}
 	for index := range d.isInKeyFile {
-		_, err := d.store.readKeyChunk(d.manifest, index)
+		if _, isKeyChunk := d.manifest.FindKeyChunk(index); !isKeyChunk {
+			continue
+		}
+		_, err := images.keys.repairChunk(d.manifest, index)
+		if err != nil && !errors.Is(err, disk.ErrDamaged) {
+			return err
+		}
 		d.isInKeyFile[index] = err == nil
 	}
 	for _, source := range sources {
@@ -126,7 +132,7 @@ func (d *Download) copyChunks(source *imagefile.File) error {
 func (d *Download) storeChunk(index int, chunk []byte) error {
 	if position, isKeyChunk := d.manifest.FindKeyChunk(index); isKeyChunk {
 		d.isInKeyFile[index] = true
-		return d.store.images.keys.WriteChunk(position, chunk)
+		return d.store.images.keys.writeChunk(position, chunk)
 	}
 	return d.file.AppendChunk(index, chunk)
 }

@@ -84,7 +84,7 @@ func (s *Store) writeImage(ctx context.Context, writer *imageWriter, number uint
 		image.Release()
 		return err
 	}
-	err = s.writeChunks(ctx, file, image)
+	err = s.writeChunks(ctx, file, image, descriptor.Manifest)
 	image.Release()
 	if err != nil {
 		return errors.Join(err, file.Close())
@@ -105,9 +105,15 @@ func (s *Store) writeImage(ctx context.Context, writer *imageWriter, number uint
 	return s.pruneFiles()
 }
 
-// writeChunks writes one chunk per interval, until all are written or ctx is canceled.
-func (s *Store) writeChunks(ctx context.Context, file *imagefile.File, image *ledger.Image) error {
-	var indexes []int
+// writeChunks verifies or writes one chunk per interval, until all are done or ctx is canceled.
+func (s *Store) writeChunks(ctx context.Context, file *imagefile.File, image *ledger.Image, encodedManifest []byte) error {
+	manifest, err := s.DecodeManifest(encodedManifest)
+	if err != nil {
+		return err
+	}
+	// The repairs come first, because a later chunk would extend a truncated file past the chunks that it lacks.
+	indexes := s.images.keys.listChunksToScrub(image, image.GetHeader().Number/uint64(s.options.Genesis.ImageInterval))
+	scrubCount := len(indexes)
 	for index := range image.CountChunks() {
 		if position, isKeyChunk := image.FindKeyChunk(index); !isKeyChunk || !image.IsKeyChunkMapped(position) {
 			indexes = append(indexes, index)
@@ -115,13 +121,18 @@ func (s *Store) writeChunks(ctx context.Context, file *imagefile.File, image *le
 	}
 	ticker := time.NewTicker(max(1, min(maxChunkInterval, s.options.ImageWriteDuration/time.Duration(max(1, len(indexes))))))
 	defer ticker.Stop()
-	for _, index := range indexes {
+	for step, index := range indexes {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
 		}
-		if err := s.writeChunk(file, image, index); err != nil {
+		if step < scrubCount {
+			_, err = s.repairKeyChunk(manifest, index)
+		} else {
+			err = s.writeChunk(file, image, index)
+		}
+		if err != nil {
 			return err
 		}
 		s.images.unfinishedBytes.Store(file.GetSize())
@@ -129,17 +140,17 @@ func (s *Store) writeChunks(ctx context.Context, file *imagefile.File, image *le
 	return nil
 }
 
-// writeChunk moves a complete chunk of keys from the memory of the state to the key file, and appends any other to file.
+// writeChunk moves a complete chunk of keys from the memory of the state to the key files, and appends any other to file.
 func (s *Store) writeChunk(file *imagefile.File, image *ledger.Image, index int) error {
 	chunk := image.EncodeChunk(index)
 	position, isKeyChunk := image.FindKeyChunk(index)
 	if !isKeyChunk {
 		return file.AppendChunk(index, chunk)
 	}
-	if err := s.images.keys.WriteChunk(position, chunk); err != nil {
+	if err := s.images.keys.writeChunk(position, chunk); err != nil {
 		return err
 	}
-	mapping, err := s.images.keys.MapChunk(position)
+	mapping, err := s.images.keys.primary.MapChunk(position)
 	if err == nil {
 		image.MapKeyChunk(position, chunk, mapping)
 	}

@@ -33,7 +33,7 @@ type imageSet struct {
 	fileSystem vfs.FS
 	directory  string
 	network    payment.NetworkID
-	keys       *imagefile.KeyFile
+	keys       keyFiles
 	// unfinishedBytes is the size of the one image that is being written or downloaded.
 	unfinishedBytes atomic.Int64
 
@@ -134,7 +134,7 @@ func (i *imageSet) readImage(number uint64, read func(*imagefile.File) error) er
 func (i *imageSet) getSize() int64 {
 	i.mutex.RLock()
 	defer i.mutex.RUnlock()
-	sizeBytes := i.unfinishedBytes.Load() + i.keys.GetSize()
+	sizeBytes := i.unfinishedBytes.Load() + i.keys.getSize()
 	for _, file := range i.files {
 		sizeBytes += file.GetSize()
 	}
@@ -199,7 +199,10 @@ func (s *Store) serveKeyChunk(number uint64, file *imagefile.File, index int) ([
 		}
 		s.images.manifests.Store(number, manifest)
 	}
-	return s.readKeyChunk(manifest, index)
+	if _, isKeyChunk := manifest.FindKeyChunk(index); !isKeyChunk {
+		return nil, ErrNoImage
+	}
+	return s.images.keys.primary.ReadVerifiedChunk(manifest, index)
 }
 
 func (s *Store) readManifest(file *imagefile.File) (*ledger.Manifest, error) {
@@ -208,22 +211,6 @@ func (s *Store) readManifest(file *imagefile.File) (*ledger.Manifest, error) {
 		return nil, err
 	}
 	return s.DecodeManifest(descriptor.Manifest)
-}
-
-// readKeyChunk returns chunk index of manifest from the key file, verified against its hash.
-func (s *Store) readKeyChunk(manifest *ledger.Manifest, index int) ([]byte, error) {
-	position, isKeyChunk := manifest.FindKeyChunk(index)
-	if !isKeyChunk || int64(position)*ledger.KeyChunkSize >= s.images.keys.GetSize() {
-		return nil, ErrNoImage
-	}
-	chunk := make([]byte, ledger.KeyChunkSize)
-	if err := s.images.keys.ReadChunk(position, chunk); err != nil {
-		return nil, err
-	}
-	if err := manifest.VerifyChunk(index, chunk); err != nil {
-		return nil, fmt.Errorf("%s in %s: %w: %w", imagefile.KeyFileName, s.images.directory, err, disk.ErrDamaged)
-	}
-	return chunk, nil
 }
 
 func (s *Store) serveImage(number uint64, read func(*imagefile.File) error) bool {
@@ -250,7 +237,7 @@ func (s *Store) restoreSnapshot(number uint64) (state *ledger.State, certificate
 	if err != nil {
 		return nil, nil, err
 	}
-	state, descriptor, err := file.RestoreState(s.options.Genesis, s.options.Accounts, s.images.keys)
+	state, descriptor, err := file.RestoreState(s.options.Genesis, s.options.Accounts, s.images.keys.primary)
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}

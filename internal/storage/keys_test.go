@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -21,6 +22,7 @@ import (
 const (
 	imagesDirectory = storagetest.Directory + "/images/"
 	keyFilePath     = imagesDirectory + imagefile.KeyFileName
+	keyMirrorPath   = imagesDirectory + imagefile.KeyMirrorName
 )
 
 // keyFixture has one complete chunk of keys in image 2, and two in image 4.
@@ -45,10 +47,13 @@ func TestKeyFile(t *testing.T) {
 		require.Len(t, f.chunks, 5)
 	})
 	for name, check := range map[string]func(*testing.T){
-		"stores each key once":            f.checkKeysAreStoredOnce,
-		"survives a crash at every write": f.checkCrashes,
-		"is repaired by a download":       f.checkRepair,
-		"is filled from an earlier image": f.checkMigration,
+		"stores each key once":                    f.checkKeysAreStoredOnce,
+		"survives a crash at every write":         f.checkCrashes,
+		"is repaired by a download":               f.checkRepair,
+		"survives damage to either copy":          f.checkOneDamagedFile,
+		"is mirrored again by the next image":     f.checkScrub,
+		"refuses a start if both copies are lost": f.checkRefusal,
+		"is filled from an earlier image":         f.checkMigration,
 	} {
 		t.Run(name, func(t *testing.T) { synctest.Test(t, check) })
 	}
@@ -80,7 +85,7 @@ func (f *keyFixture) requireSmallImage(t *testing.T, options storage.Options) {
 	info, err := options.FS.Stat(imagePath)
 	require.NoError(t, err)
 	require.Less(t, info.Size(), int64(ledger.KeyChunkSize/2))
-	require.EqualValues(t, 3*ledger.KeyChunkSize, imagefile.NewKeyFile(options.FS, options.Directory+"/images").GetSize())
+	require.EqualValues(t, 3*ledger.KeyChunkSize, imagefile.NewKeyFile(options.FS, options.Directory+"/images/"+imagefile.KeyFileName).GetSize())
 	_, err = imagefile.Verify(options.FS, imagePath, f.Genesis, membership.NewHistory(f.Genesis), f.Accounts)
 	require.NoError(t, err)
 	_, recovery = storagetest.OpenStore(t, options)
@@ -112,18 +117,96 @@ func (f *keyFixture) checkCrashes(t *testing.T) {
 	}
 }
 
+var keyFileDamages = map[string]struct {
+	edit func([]byte) []byte // nil removes the file
+	// expectedMissing is what a download needs if both files have the damage.
+	expectedMissing []int
+}{
+	"flipped bit":    {func(content []byte) []byte { content[77] ^= 1; return content }, []int{0, 1, 2, 4}},
+	"truncated":      {func(content []byte) []byte { return content[:100] }, []int{0, 1, 2, 3, 4}},
+	"swapped chunks": {func(content []byte) []byte { return slices.Concat(content[1<<20:], content[:1<<20]) }, []int{0, 1, 2, 3, 4}},
+	"removed":        {nil, []int{0, 1, 2, 3, 4}},
+}
+
+func damageFiles(t *testing.T, files vfs.FS, edit func([]byte) []byte, paths ...string) {
+	for _, path := range paths {
+		if edit == nil {
+			require.NoError(t, files.Remove(path))
+		} else {
+			storagetest.EditFile(t, files, path, edit)
+		}
+	}
+}
+
+func readFiles(t *testing.T, files vfs.FS, paths ...string) (contents [][]byte) {
+	for _, path := range paths {
+		content, err := disk.ReadFile(files, path, 1<<30)
+		require.NoError(t, err)
+		contents = append(contents, content)
+	}
+	return contents
+}
+
+// createPrunedFiles returns a disk at checkpoint 5 whose log does not start at the genesis.
+func (f *keyFixture) createPrunedFiles(t *testing.T) *vfs.MemFS {
+	files := storagetest.NewFormattedFiles(t)
+	options := f.GetOptions(files)
+	options.DiskCapBytes = 1 << 20
+	store, recovery := storagetest.OpenStore(t, options)
+	f.StoreThrough(t, store, recovery.State, 5)
+	_, hasFirstCheckpoint := store.ReadCheckpoint(1)
+	require.False(t, hasFirstCheckpoint)
+	require.NoError(t, store.Close())
+	return files
+}
+
+func (f *keyFixture) checkOneDamagedFile(t *testing.T) {
+	pruned := f.createPrunedFiles(t)
+	for name, damage := range keyFileDamages {
+		for _, path := range []string{keyFilePath, keyMirrorPath} {
+			files := storagetest.CloneFiles(pruned, 100, 0)
+			damageFiles(t, files, damage.edit, path)
+			store, recovery := storagetest.OpenStore(t, f.GetOptions(files))
+			require.False(t, recovery.IsStale, name)
+			f.requireKeys(t, recovery, 5)
+			require.NoError(t, store.Close())
+		}
+	}
+}
+
+// The writer of image 6 verifies the first chunk, and those that a file lacks.
+func (f *keyFixture) checkScrub(t *testing.T) {
+	for _, name := range []string{"flipped bit", "truncated", "removed"} {
+		files := storagetest.CloneFiles(f.files, 100, 0)
+		store, recovery := storagetest.OpenStore(t, f.GetOptions(files))
+		damageFiles(t, files, keyFileDamages[name].edit, keyMirrorPath)
+		f.StoreThrough(t, store, recovery.State, 7)
+		contents := readFiles(t, files, keyFilePath, keyMirrorPath)
+		require.True(t, bytes.Equal(contents[0], contents[1]), name)
+	}
+}
+
+func (f *keyFixture) checkRefusal(t *testing.T) {
+	files := f.createPrunedFiles(t)
+	intact := readFiles(t, files, keyFilePath)[0]
+	damageFiles(t, files, keyFileDamages["flipped bit"].edit, keyFilePath, keyMirrorPath)
+	paths := slices.Concat(storagetest.ListFiles(t, files, imagesDirectory), storagetest.ListFiles(t, files, storagetest.Directory+"/log"))
+	expected := readFiles(t, files, paths...)
+	_, _, err := storage.Open(f.GetOptions(files))
+	require.ErrorIs(t, err, storage.ErrKeysLost)
+	require.True(t, slices.EqualFunc(expected, readFiles(t, files, paths...), bytes.Equal))
+
+	require.NoError(t, disk.WriteFile(files, keyFilePath, intact))
+	_, recovery := storagetest.OpenStore(t, f.GetOptions(files))
+	require.False(t, recovery.IsStale)
+	f.requireKeys(t, recovery, 5)
+}
+
 func (f *keyFixture) checkRepair(t *testing.T) {
-	for name, test := range map[string]struct {
-		edit            func([]byte) []byte
-		expectedMissing []int
-	}{
-		"flipped bit":    {func(content []byte) []byte { content[77] ^= 1; return content }, []int{0, 1, 2, 4}},
-		"truncated":      {func(content []byte) []byte { return content[:100] }, []int{0, 1, 2, 3, 4}},
-		"swapped chunks": {func(content []byte) []byte { return slices.Concat(content[1<<20:], content[:1<<20]) }, []int{0, 1, 2, 3, 4}},
-	} {
+	for name, test := range keyFileDamages {
 		files := storagetest.CloneFiles(f.files, 100, 0)
 		store, _ := storagetest.OpenStore(t, f.GetOptions(files))
-		storagetest.EditFile(t, files, keyFilePath, test.edit)
+		damageFiles(t, files, test.edit, keyFilePath, keyMirrorPath)
 		_, isServed := store.ReadImageChunk(4, 2)
 		require.False(t, isServed, name)
 		require.NoError(t, store.Close())
@@ -132,6 +215,7 @@ func (f *keyFixture) checkRepair(t *testing.T) {
 		f.requireKeys(t, recovery, 5) // The log reaches back to the genesis.
 
 		require.NoError(t, files.RemoveAll(storagetest.Directory+"/log"))
+		damageFiles(t, files, nil, imagesDirectory+disk.FormatNumberedName(2, ".image"), imagesDirectory+disk.FormatNumberedName(4, ".image"))
 		store, recovery = storagetest.OpenStore(t, f.GetOptions(files))
 		require.True(t, recovery.IsStale, name)
 		download, err := store.BeginDownload(4, f.descriptor)
@@ -145,7 +229,10 @@ func (f *keyFixture) checkRepair(t *testing.T) {
 		}
 		require.Equal(t, test.expectedMissing, missing, name)
 		require.NoError(t, download.Install())
-		_, recovery = storagetest.OpenStore(t, f.GetOptions(storagetest.CloneFiles(files, 0, 0)))
+		files = storagetest.CloneFiles(files, 0, 0)
+		contents := readFiles(t, files, keyFilePath, keyMirrorPath)
+		require.True(t, bytes.Equal(contents[0], contents[1]), name)
+		_, recovery = storagetest.OpenStore(t, f.GetOptions(files))
 		f.requireKeys(t, recovery, 4)
 	}
 }

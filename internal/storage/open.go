@@ -80,8 +80,8 @@ func Open(options Options) (*Store, *Recovery, error) {
 		fileSystem: options.FS, directory: options.FS.PathJoin(options.Directory, imagesName),
 		network: options.Genesis.NetworkID, files: make(map[uint64]*imagefile.File),
 	}
-	store.images.keys = imagefile.NewKeyFile(options.FS, store.images.directory)
-	store.capWarningLimiter.Interval, store.readWarningLimiter.Interval = time.Minute, time.Minute
+	store.images.keys = newKeyFiles(options.FS, store.images.directory)
+	store.capWarningLimiter.Interval, store.readWarningLimiter.Interval, store.repairWarningLimiter.Interval = time.Minute, time.Minute, time.Minute
 	startTime, recovering := time.Now(), &opener{Store: store}
 	for _, step := range []func() error{recovering.checkIdentity, recovering.readReservations, recovering.readLostVotes, recovering.readFiles, recovering.detectRestore, recovering.repairFiles} {
 		if err := step(); err != nil {
@@ -194,6 +194,9 @@ func (o *opener) readFiles() (err error) {
 	if err := o.replayLog(); err != nil {
 		return err
 	}
+	if err := o.checkLostKeys(); err != nil {
+		return err
+	}
 	var contents wal.Contents
 	o.wal, contents, err = wal.Open(wal.Options{
 		FS: o.options.FS, Directory: o.options.FS.PathJoin(o.options.Directory, walName),
@@ -207,7 +210,7 @@ func (o *opener) readFiles() (err error) {
 func (o *opener) restoreNewestImage() (err error) {
 	for _, number := range slices.Backward(append([]uint64{0}, o.images.listNumbers()...)) {
 		o.imageNumber = number
-		if o.recovery.State, o.recovery.Certificate, err = o.restoreSnapshot(number); !errors.Is(err, disk.ErrDamaged) {
+		if o.recovery.State, o.recovery.Certificate, err = o.restoreRepairedSnapshot(number); !errors.Is(err, disk.ErrDamaged) {
 			break
 		}
 		o.imageDamages[number] = err

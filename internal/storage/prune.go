@@ -18,7 +18,7 @@ const (
 	priorityHistoryCheckpoints = 300
 	// Pruning leaves 1/headroomDivisor of the cap free for what is written before it runs again.
 	headroomDivisor = 32
-	// The default cap holds retentionBytes of log and history, the key file, and capImageCount times an image: maxImageCount
+	// The default cap holds retentionBytes of log and history, the key files, and capImageCount times an image: maxImageCount
 	// stored ones, an unfinished one, and the log and history that accrue while a link at the log's rate transfers one.
 	minDefaultCapBytes = 8 << 30
 	retentionBytes     = 3 << 30
@@ -37,7 +37,7 @@ func (o *Options) getWALSegmentBytes() int64 {
 
 // GetDiskCap returns Options.DiskCapBytes, or else the cap that follows from the size of the state. It does no I/O.
 func (s *Store) GetDiskCap() int64 {
-	return cmp.Or(s.options.DiskCapBytes, computeDefaultCap(s.images.keys.GetSize(), s.images.getLargestSize()))
+	return cmp.Or(s.options.DiskCapBytes, computeDefaultCap(s.images.keys.getSize(), s.images.getLargestSize()))
 }
 
 func computeDefaultCap(keyBytes, imageBytes int64) int64 {

@@ -5,12 +5,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"voltra.dev/voltra/internal/storage/imagefile"
 )
 
 func TestDefaultCapFollowsTheState(t *testing.T) {
-	store := &Store{images: &imageSet{keys: imagefile.NewKeyFile(vfs.NewMem(), "")}}
+	store := &Store{images: &imageSet{keys: newKeyFiles(vfs.NewMem(), "")}}
 	require.EqualValues(t, 8<<30, store.GetDiskCap())
 	store.images.unfinishedBytes.Store(1 << 30)
 	require.EqualValues(t, 11<<30, store.GetDiskCap())

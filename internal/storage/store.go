@@ -9,7 +9,7 @@
 //	wal/       the write-ahead log of votes (R4)
 //	log/       the bundle of each checkpoint
 //	history/   headers, certificates and payment IDs, for lookups
-//	images/    certified snapshots, their created keys, and the partial download of one
+//	images/    certified snapshots, two copies of their created keys, and the partial download of one
 //
 // Recovery restores the newest valid image and replays the log from it. Any damage that can have cost a
 // vote sets the stale mark before anything is repaired. The first failed write or fsync is final: every
@@ -128,7 +128,7 @@ type Store struct {
 	writerMutex sync.Mutex
 	writer      *imageWriter // the latest one started, or nil
 
-	capWarningLimiter, readWarningLimiter rate.Sometimes
+	capWarningLimiter, readWarningLimiter, repairWarningLimiter rate.Sometimes
 }
 
 // runWrite runs write unless an earlier one has failed. An fsync is never retried, because the kernel can

@@ -20,6 +20,8 @@ import (
 const (
 	// KeyFileName is the name of the key file, which is in the directory of its images.
 	KeyFileName = "keys"
+	// KeyMirrorName is the name of its second copy in a data directory.
+	KeyMirrorName = "keys.mirror"
 	// chunksPerWindow is the number of chunks in one memory mapping.
 	chunksPerWindow = 256
 )
@@ -39,13 +41,21 @@ type KeyFile struct {
 // keyWindow owns a memory mapping, which is removed once the keyWindow is unreachable.
 type keyWindow struct{ memory []byte }
 
-// NewKeyFile returns the key file of directory. The first WriteChunk creates it.
-func NewKeyFile(fileSystem vfs.FS, directory string) *KeyFile {
-	k := &KeyFile{fileSystem: fileSystem, path: fileSystem.PathJoin(directory, KeyFileName), windows: make(map[int]*keyWindow)}
-	if info, err := fileSystem.Stat(k.path); err == nil {
-		k.size.Store(info.Size())
-	}
+// NewKeyFile returns the key file at path. The first WriteChunk creates it.
+func NewKeyFile(fileSystem vfs.FS, path string) *KeyFile {
+	k := &KeyFile{fileSystem: fileSystem, path: path, windows: make(map[int]*keyWindow)}
+	k.CountStoredChunks()
 	return k
+}
+
+// CountStoredChunks reads the length of the file, which is 0 if it is missing, and updates GetSize. Only the writer calls it.
+func (k *KeyFile) CountStoredChunks() int {
+	var sizeBytes int64
+	if info, err := k.fileSystem.Stat(k.path); err == nil {
+		sizeBytes = info.Size()
+	}
+	k.size.Store(sizeBytes)
+	return int(sizeBytes / ledger.KeyChunkSize)
 }
 
 // GetSize returns the length of the file in bytes. It does no I/O.
@@ -62,6 +72,22 @@ func (k *KeyFile) ReadChunk(position int, buffer []byte) error {
 		return fmt.Errorf("read chunk %d of %s: %w: %w", position, k.path, err, disk.ErrDamaged)
 	}
 	return err
+}
+
+// ReadVerifiedChunk returns key chunk index of manifest. A chunk that is missing or has another hash is disk.ErrDamaged.
+func (k *KeyFile) ReadVerifiedChunk(manifest *ledger.Manifest, index int) ([]byte, error) {
+	position, _ := manifest.FindKeyChunk(index)
+	if size := k.GetSize(); int64(position)*ledger.KeyChunkSize >= size {
+		return nil, fmt.Errorf("%s has %d bytes, so it lacks chunk %d: %w", k.path, size, position, disk.ErrDamaged)
+	}
+	chunk := make([]byte, ledger.KeyChunkSize)
+	if err := k.ReadChunk(position, chunk); err != nil {
+		return nil, err
+	}
+	if err := manifest.VerifyChunk(index, chunk); err != nil {
+		return nil, fmt.Errorf("%s: %w: %w", k.path, err, disk.ErrDamaged)
+	}
+	return chunk, nil
 }
 
 // MapChunk returns a view of a stored chunk.
@@ -110,6 +136,14 @@ func (k *KeyFile) WriteChunk(position int, chunk []byte) error {
 		err = file.SyncData()
 	}
 	return errors.Join(err, file.Close())
+}
+
+// EvictPageCache drops the cached pages of the file that are not mapped.
+func (k *KeyFile) EvictPageCache() {
+	if file, err := k.fileSystem.Open(k.path); err == nil {
+		disk.EvictPageCache(file)
+		_ = file.Close() // Nothing was written.
+	}
 }
 
 // DiscardCache makes ReadChunk return only durable content. An earlier process can have left pages

@@ -35,7 +35,7 @@ func Verify(fileSystem vfs.FS, path string, network *genesis.Genesis, history *m
 	if err := descriptor.VerifyCertificates(history, manifest.GetHeader()); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotCertified, err)
 	}
-	state, _, err := file.RestoreState(network, accounts, NewKeyFile(fileSystem, fileSystem.PathDir(path)))
+	state, _, err := file.RestoreState(network, accounts, NewKeyFile(fileSystem, fileSystem.PathJoin(fileSystem.PathDir(path), KeyFileName)))
 	if err != nil {
 		return nil, err
 	}
