@@ -77,7 +77,7 @@ func (c *Client) queryAccountProof(ctx context.Context, address payment.Address,
 			number = max(number, awaitedCheckpoint)
 		}
 		for ; ; sleepFor(ctx, pollInterval) {
-			response, err := awaitCertified[payment.AccountProof](ctx, c, fmt.Sprintf("%s/v1/accounts/%s/proof?min_checkpoint=%d", gateway, address, number))
+			response, err := c.awaitAccountProof(ctx, gateway, address, number)
 			if err != nil {
 				return Account{}, 0, err
 			}
@@ -91,6 +91,10 @@ func (c *Client) queryAccountProof(ctx context.Context, address payment.Address,
 			return c.verifyAccountProof(ctx, gateway, address, number, &response)
 		}
 	})
+}
+
+func (c *Client) awaitAccountProof(ctx context.Context, gateway string, address payment.Address, minCheckpoint uint64) (payment.AccountProof, error) {
+	return awaitCertified[payment.AccountProof](ctx, c, fmt.Sprintf("%s/v1/accounts/%s/proof?min_checkpoint=%d", gateway, address, minCheckpoint))
 }
 
 // verifyAccountProof also returns the rank of the account for queryPreferred.

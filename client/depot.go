@@ -22,8 +22,11 @@ const (
 	CaptureEarlier CaptureStatus = "captured_earlier"
 	// CaptureOpen is a hold without its completion, or the reverse.
 	CaptureOpen CaptureStatus = "open"
-	// CaptureLost has a verified refusal. A later call tries again, which succeeds for LossUnfunded after a deposit.
+	// CaptureLost is proven not to be captured. A later call tries again, which succeeds for LossUnfunded after a deposit.
 	CaptureLost CaptureStatus = "lost"
+	// CaptureUnattributed cannot be captured, because its number is used, and nothing proves by which voucher.
+	// A call with another journal can have captured it.
+	CaptureUnattributed CaptureStatus = "unattributed"
 	// CaptureUnknown has no verified outcome yet. Repeat the call.
 	CaptureUnknown CaptureStatus = "unknown"
 )
@@ -31,9 +34,9 @@ const (
 // Loss is why a voucher cannot be captured.
 type Loss string
 
-// Causes of a loss. With a complete journal, LossNumberUsed and LossUnfunded need a dishonest owner.
+// Causes of a loss.
 const (
-	// LossNumberUsed means that the owner has signed another voucher with the number, or that this one was captured with another journal.
+	// LossNumberUsed means that another voucher with the number has a final capture.
 	LossNumberUsed Loss = "number_used"
 	LossUnfunded   Loss = "unfunded"
 	LossExpired    Loss = "expired"
@@ -55,6 +58,12 @@ type Capture struct {
 	Loss      Loss          `json:"loss,omitempty"`
 	PaymentID payment.ID    `json:"payment_id,omitzero"`
 	Detail    string        `json:"detail,omitempty"`
+	// IsOwnerDishonest is proven: the owner has signed a number twice, reused a register early, or signed more than the reserve holds.
+	IsOwnerDishonest bool `json:"owner_dishonest,omitempty"`
+}
+
+func (c *Capture) setCaptured(status CaptureStatus, signed *payment.Signed, network payment.NetworkID) {
+	c.Status, c.Amount, c.PaymentID, c.Detail = status, signed.Amount, signed.ComputeID(network), ""
 }
 
 // DepotConfig configures Client.CaptureFares.
@@ -62,7 +71,7 @@ type DepotConfig struct {
 	// Key is the operator's key.
 	Key *payment.Key
 	// JournalPath is the file that records each capture before it is sent. The ledger captures a voucher once without it,
-	// but only the journal tells a repeated upload from a loss.
+	// but a repeated upload then takes as long as a loss, and can end as CaptureUnattributed.
 	JournalPath string
 	// CapturesOpenHolds captures a hold without a completion in full, and a completion without its hold.
 	CapturesOpenHolds bool
@@ -72,6 +81,8 @@ type DepotConfig struct {
 type journalRecord struct {
 	Status  payment.Status `json:"status"`
 	Payment payment.Signed `json:"payment"`
+	// Epoch is that of the outcome. No earlier checkpoint can explain a refusal, because it can precede a deposit.
+	Epoch uint64 `json:"epoch,omitempty"`
 	// Type and TapID are those of the fare whose amount it captures.
 	Type  FareType          `json:"type"`
 	TapID payment.Reference `json:"tap_id,omitzero"`
@@ -93,7 +104,10 @@ type depot struct {
 	// records holds the journal as it was opened.
 	records map[payment.Voucher]journalRecord
 
-	mutex           sync.Mutex // guards the following fields
+	finalMutex    sync.Mutex
+	finalCaptures map[voucherNumber]payment.Signed
+
+	epochMutex      sync.Mutex // guards the following fields
 	lastEpoch       uint64
 	lastEpochReadAt time.Time
 }
@@ -107,9 +121,13 @@ func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []F
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, journal.closeFile()) }()
-	d := &depot{client: c, network: c.config.Network.GetID(), key: config.Key, journal: journal, records: map[payment.Voucher]journalRecord{}}
+	d := &depot{
+		client: c, network: c.config.Network.GetID(), key: config.Key, journal: journal,
+		records: map[payment.Voucher]journalRecord{}, finalCaptures: map[voucherNumber]payment.Signed{},
+	}
 	for _, record := range records {
 		d.records[record.Payment.GetVoucher()] = record
+		d.indexCapture(&record)
 	}
 	settling, captures := d.mergeFares(fares, config.CapturesOpenHolds)
 	var running sync.WaitGroup
@@ -126,24 +144,25 @@ func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []F
 		}
 	}
 	running.Wait()
+	d.attributeNumbers(settling, captures)
 	return captures, nil
 }
 
-// captureVoucher signs a further capture only after the verified end of the previous one, so a used number is never its own.
+// captureVoucher signs a further capture only after the verified end of the previous one.
 func (d *depot) captureVoucher(ctx context.Context, fare *Fare, capture *Capture) (err error) {
 	voucher := &fare.Voucher.Voucher
 	record, isRecorded := d.records[*voucher]
-	if record.Status == payment.StatusFinal {
-		capture.Status, capture.Amount, capture.PaymentID = CaptureEarlier, record.Payment.Amount, record.Payment.ComputeID(d.network)
+	if _, isCaptured := d.getFinalCapture(voucher); isCaptured {
+		capture.Status = CaptureUnattributed // attributeNumbers compares the vouchers.
 		return nil
 	}
 	var refusal error
 	defer func() { err = errors.Join(err, refusal) }()
-	for minCheckpoint := uint64(0); ctx.Err() == nil; isRecorded = true {
+	for ; ctx.Err() == nil; isRecorded = true {
 		if isRecorded && record.Status != payment.StatusPending {
-			if capture.Loss, err = d.findLoss(ctx, voucher, capture.Amount, minCheckpoint); capture.Loss != "" {
-				capture.Status, refusal = CaptureLost, nil
-				return nil
+			if err := d.explainRefusal(ctx, fare, capture, record.Epoch); capture.Status != CaptureUnknown {
+				refusal = nil
+				return err
 			} else if err != nil {
 				return err
 			}
@@ -158,15 +177,45 @@ func (d *depot) captureVoucher(ctx context.Context, fare *Fare, capture *Capture
 			return err
 		}
 		// A duplicate has moved no money: another voucher of the reserve has the same reference.
-		record.Status, minCheckpoint, refusal = result.Status, result.Epoch, err
-		if err = d.journal.appendValue(&record); result.Status == payment.StatusFinal {
-			capture.Status, capture.Amount, capture.PaymentID = CaptureFinal, record.Payment.Amount, result.PaymentID
+		record.Status, record.Epoch, refusal = result.Status, result.Epoch, err
+		if err = d.recordOutcome(&record); result.Status == payment.StatusFinal {
+			capture.setCaptured(CaptureFinal, &record.Payment, d.network)
 			return err
 		} else if err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
+}
+
+// recordOutcome omits a second final capture of a number. That is the first one again, found for a voucher that differs only in its amount.
+func (d *depot) recordOutcome(record *journalRecord) error {
+	if !d.indexCapture(record) {
+		return nil
+	}
+	return d.journal.appendValue(record)
+}
+
+// indexCapture returns false if record is final and its number has a final capture already.
+func (d *depot) indexCapture(record *journalRecord) bool {
+	if record.Status != payment.StatusFinal {
+		return true
+	}
+	number := getVoucherNumber(new(record.Payment.GetVoucher()))
+	d.finalMutex.Lock()
+	defer d.finalMutex.Unlock()
+	_, isKnown := d.finalCaptures[number]
+	if !isKnown {
+		d.finalCaptures[number] = record.Payment
+	}
+	return !isKnown
+}
+
+func (d *depot) getFinalCapture(voucher *payment.Voucher) (signed payment.Signed, isCaptured bool) {
+	d.finalMutex.Lock()
+	defer d.finalMutex.Unlock()
+	signed, isCaptured = d.finalCaptures[getVoucherNumber(voucher)]
+	return signed, isCaptured
 }
 
 // submitCapture waits for the last epoch of a declined capture, whatever Config.Timeout is.
@@ -189,8 +238,8 @@ func (d *depot) signCapture(ctx context.Context, fare *Fare) (journalRecord, err
 }
 
 func (d *depot) getLastEpoch(ctx context.Context) (uint64, error) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.epochMutex.Lock()
+	defer d.epochMutex.Unlock()
 	if time.Since(d.lastEpochReadAt) > reservePaymentLifetime/2 {
 		lastEpoch, err := d.client.ComputeLastEpoch(ctx, reservePaymentLifetime)
 		if err != nil {
@@ -199,28 +248,4 @@ func (d *depot) getLastEpoch(ctx context.Context) (uint64, error) {
 		d.lastEpoch, d.lastEpochReadAt = lastEpoch, time.Now()
 	}
 	return d.lastEpoch, nil
-}
-
-// findLoss returns why proven accounts show that a voucher cannot be captured, or "". It ignores what gateways have claimed.
-func (d *depot) findLoss(ctx context.Context, voucher *payment.Voucher, amount, minCheckpoint uint64) (Loss, error) {
-	address := voucher.ComputeAddress()
-	register, err := d.client.readAccountAfter(ctx, payment.ComputeRegisterAddress(address, voucher.Number/payment.VouchersPerRegister), minCheckpoint)
-	if err != nil {
-		return "", err
-	}
-	isExpired := time.Now().Unix() >= int64(voucher.ExpiresAt)
-	// After the expiry, an honest owner uses the register again.
-	if isReused := register.NextSequence>>payment.VouchersPerRegister != voucher.ExpiresAt; !voucher.IsCapturable(register.NextSequence) && (!isExpired || !isReused) {
-		return LossNumberUsed, nil
-	}
-	if isExpired {
-		return LossExpired, nil
-	}
-	account, err := d.client.readAccountAfter(ctx, address, minCheckpoint)
-	if err == nil && !account.IsVerified {
-		return "", errors.New("no gateway proves an account for the reserve")
-	} else if err == nil && account.Balance < amount {
-		return LossUnfunded, nil
-	}
-	return "", err
 }

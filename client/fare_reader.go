@@ -82,9 +82,14 @@ type voucherNumber struct {
 	isCompletion bool
 }
 
+func getVoucherNumber(voucher *payment.Voucher) voucherNumber {
+	return voucherNumber{reserve: voucher.Reserve, number: voucher.Number, expiresAt: voucher.ExpiresAt}
+}
+
 func (f *Fare) getNumber() voucherNumber {
-	voucher := &f.Voucher.Voucher
-	return voucherNumber{voucher.Reserve, voucher.Number, voucher.ExpiresAt, f.Type == FareCompletion}
+	number := getVoucherNumber(&f.Voucher.Voucher)
+	number.isCompletion = f.Type == FareCompletion
+	return number
 }
 
 // OpenFareReader locks the log, creating it if necessary.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/failover"
@@ -13,6 +14,9 @@ import (
 
 // reservePaymentLifetime is short, because no void can refuse a payment of a reserve: its refusal waits for its last epoch.
 const reservePaymentLifetime = 2 * time.Second
+
+// checkpointTimeMargin separates the time of a checkpoint from an expiry that it certainly precedes or follows.
+const checkpointTimeMargin = time.Minute
 
 // These errors describe the state of a reserve.
 var (
@@ -46,6 +50,34 @@ func (c *Client) readAccountAfter(ctx context.Context, address payment.Address, 
 			return account, err
 		}
 	}
+}
+
+// readAccountOrAbsence is readAccountAfter for a caller that acts on an absent account, which has no proof. An honest gateway must then
+// be among those that report it: they are all gateways, or more than the faulty validators.
+func (c *Client) readAccountOrAbsence(ctx context.Context, address payment.Address, minCheckpoint uint64) (Account, error) {
+	if account, err := c.readAccountAfter(ctx, address, minCheckpoint); err != nil || account.IsVerified {
+		return account, err
+	}
+	ctx, cancel := c.limitContext(ctx)
+	defer cancel()
+	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(c.config.Gateways))))
+	requiredCount := min(distinctCount, c.config.Network.state.Load().GetLatest().Parameters.FaultyCount+1)
+	reporting, cause := map[string]bool{}, error(nil)
+	for answer := range queryWithFanout(ctx, c, requiredCount, func(gateway string) (Account, error) {
+		response, err := c.awaitAccountProof(ctx, gateway, address, minCheckpoint)
+		if err != nil {
+			return Account{}, err
+		}
+		account, _, err := c.verifyAccountProof(ctx, gateway, address, minCheckpoint, &response)
+		return account, err
+	}) {
+		if answer.err != nil {
+			cause = chooseCause(cause, answer.err)
+		} else if reporting[answer.value.Gateway] = true; answer.value.IsVerified || len(reporting) == requiredCount {
+			return answer.value, nil
+		}
+	}
+	return Account{}, errors.Join(fmt.Errorf("%w: %d gateways report that account %s does not exist, expected %d", ErrUnproven, len(reporting), address, requiredCount), cause)
 }
 
 // GetReserve returns the proven balance and deadline of a reserve, in a checkpoint of at least minCheckpoint. Zero values have no proof.

@@ -79,7 +79,7 @@ func (s *reserveState) getStatus() ReserveStatus {
 
 // hasPassed reports whether Checkpoint holds every capture of a voucher with that expiry.
 func (s *reserveState) hasPassed(expiresAt uint64) bool {
-	return s.Checkpoint.Cutoff.Add(-time.Minute).Unix() > int64(expiresAt)
+	return s.Checkpoint.Cutoff.Add(-checkpointTimeMargin).Unix() > int64(expiresAt)
 }
 
 // takeNumber returns an unused voucher number. It reuses a register only after its vouchers have expired (R25).

@@ -58,7 +58,6 @@ The changelog lacked three breaks: an earlier client's lookup by ID fails with t
 
 ## Open
 
-- KB1100. A register shows that a number is used, but not by which voucher, so only the journal tells an earlier capture from a loss. A wait for the reference finds the capture, but no list of a wait is proven complete. A sound fix would read the operator's statement. Each loss also takes 18 s, 128 at a time.
 - KB1101. Gateways decline the old key's payment, and also the shop's void of it. After the expiry and any `last_epoch`, a submission got its verified refusal.
 - KB1102. A row of `statement list --json` has the fields of the payment, but not in the form that `payment refund` reads.
 - A list has whole checkpoints, and TypeScript verifies a payment in 0.3 to 0.9 ms. So its list of the newest 20 took up to 4.9 s after a burst.

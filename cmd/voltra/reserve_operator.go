@@ -139,7 +139,7 @@ func newReserveCaptureCommand() *cobra.Command {
 		Use:   "capture LOG... --key FILE --journal FILE",
 		Short: "Capture the fares in the logs of readers, each once, and report each loss",
 		Long: "Capture the fares in the logs of readers, in any order. A log can be given again.\n" +
-			"Exit code 3 means that a fare is lost, and 4 that an outcome is unknown; then repeat the command.",
+			"Exit code 3 means that a fare is lost or a rider is dishonest, and 4 that an outcome is unknown; then repeat the command.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			if config.Key, err = client.LoadKey(keyPath); err != nil {
@@ -171,8 +171,8 @@ func newReserveCaptureCommand() *cobra.Command {
 	}
 	flags.addFlags(command, captureTimeout)
 	command.Flags().StringVar(&keyPath, "key", "", "key file of the operator")
-	command.Flags().StringVar(&config.JournalPath, "journal", "", "file that records the captures, and so tells a repeated log from a loss")
-	command.Flags().StringVar(&denyPath, "deny-list", "", "add to this file the reserves whose owners have caused a loss")
+	command.Flags().StringVar(&config.JournalPath, "journal", "", "file that records the captures; use the same one each time")
+	command.Flags().StringVar(&denyPath, "deny-list", "", "add to this file the reserves whose owners are proven to be dishonest")
 	command.Flags().BoolVar(&config.CapturesOpenHolds, "open-holds", false, "also capture each hold without a completion in full, and each completion without its hold")
 	return requireFlags(command, "key", "journal")
 }
@@ -182,7 +182,7 @@ func writeDenyList(path string, denied map[payment.Address]bool, captures []clie
 		return nil
 	}
 	for _, capture := range captures {
-		if capture.Loss == client.LossNumberUsed || capture.Loss == client.LossUnfunded {
+		if capture.IsOwnerDishonest {
 			denied[capture.Reserve] = true
 		}
 	}
@@ -208,7 +208,7 @@ func printCaptures(command *cobra.Command, captures []client.Capture) error {
 				capture.Status, payment.FormatAmount(capture.Amount), capture.Owner, capture.Reference, capture.Loss, strings.ReplaceAll(capture.Detail, "\n", "; "))))
 		}
 	}
-	for _, status := range []client.CaptureStatus{client.CaptureFinal, client.CaptureEarlier, client.CaptureOpen, client.CaptureLost, client.CaptureUnknown} {
+	for _, status := range []client.CaptureStatus{client.CaptureFinal, client.CaptureEarlier, client.CaptureOpen, client.CaptureUnattributed, client.CaptureLost, client.CaptureUnknown} {
 		if sum, isPresent := totals[status]; isPresent || status == client.CaptureFinal {
 			lines = append(lines, fmt.Sprintf("%s: %d fares, %s", status, sum.Count, payment.FormatAmount(sum.Amount)))
 		}
@@ -217,7 +217,7 @@ func printCaptures(command *cobra.Command, captures []client.Capture) error {
 	switch {
 	case totals[client.CaptureUnknown].Count > 0:
 		return cli.ExitError{Code: cli.ExitUnknown}
-	case totals[client.CaptureLost].Count > 0:
+	case totals[client.CaptureLost].Count > 0 || slices.ContainsFunc(captures, func(capture client.Capture) bool { return capture.IsOwnerDishonest }):
 		return cli.ExitError{Code: cli.ExitRefused}
 	}
 	return nil

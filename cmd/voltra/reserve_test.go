@@ -13,7 +13,6 @@ import (
 	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/devnet"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -97,10 +96,6 @@ func checkOfflineFares(f *payerFixture) {
 }
 
 func TestCaptureWithAnotherJournalReportsNoLoss(t *testing.T) {
-	t.Setenv(runMainVariable, "")
-	if knownbug.ExpectFailure(t, "KB1100", "number_used") {
-		return
-	}
 	t.Setenv(runMainVariable, "1")
 	network := startDevnet(t, devnet.Options{WalletCount: 16})
 	f := newSerialPayerFixture(t, network, 0)
@@ -110,7 +105,12 @@ func TestCaptureWithAnotherJournalReportsNoLoss(t *testing.T) {
 	// The proven balance waits for a later checkpoint, so the second capture has another last epoch, and is another payment.
 	f.requireShopBalance(200)
 	require.NoError(f, os.Remove(f.getPath("journal")))
-	require.NotContains(f, f.captureLogs(cli.ExitSuccess, "bus"), "lost number_used")
+	for range 2 {
+		require.Equal(f, []string{"captured_earlier"}, f.captureLogs(cli.ExitSuccess, "bus"))
+	}
+	denied, err := readDenyList(f.getPath("denied"))
+	require.NoError(f, err)
+	require.Empty(f, denied)
 }
 
 func (f *payerFixture) exportStatement(address string, flags ...string) {

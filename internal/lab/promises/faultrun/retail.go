@@ -85,7 +85,7 @@ func injectRetail(r *run) {
 		})
 	}
 	s.runRiders((*rider).releaseDeposit)
-	s.auditAccounts(s.auditCaptures(s.runDepots()))
+	s.auditAccounts(s.auditCaptures(s.runDepots(), s.riders[0].firstKey.GetAddress()))
 }
 
 // getReservedKey returns a test wallet that is not the recorder's.

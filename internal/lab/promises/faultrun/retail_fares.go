@@ -104,22 +104,24 @@ func (s *retail) runDepots() (reports [depotCount][]client.Capture) {
 	return reports
 }
 
-// auditCaptures requires that the depots have captured each number once between them, for its fare, and report each other
-// voucher as lost, with its cause. It returns the captured amounts by owner.
-func (s *retail) auditCaptures(reports [depotCount][]client.Capture) map[payment.Address]uint64 {
+// auditCaptures requires that the depots have captured each number by one payment, for its fare, that they report each other voucher
+// with its cause, and that they report a loss or dishonesty only of dishonestOwner. It returns the captured amounts by owner.
+func (s *retail) auditCaptures(reports [depotCount][]client.Capture, dishonestOwner payment.Address) map[payment.Address]uint64 {
 	type numberKey struct {
 		reserve payment.Address
 		number  uint16
 	}
-	counts, captured := map[numberKey]int{}, map[payment.Address]uint64{}
+	counts, captured, isCounted := map[numberKey]int{}, map[payment.Address]uint64{}, map[payment.ID]bool{}
 	for _, capture := range slices.Concat(reports[:]...) {
 		key, isCaptured := numberKey{capture.Reserve, capture.Number}, capture.Status == client.CaptureFinal || capture.Status == client.CaptureEarlier
-		switch isFare := fareAmount-capture.Amount < depotCount; {
-		case capture.Amount > reserveAmount && capture.Loss == client.LossUnfunded:
-		case isFare && isCaptured:
+		isDishonest := capture.Owner == dishonestOwner
+		switch isFare := fareAmount-capture.Amount < depotCount && (isDishonest || !capture.IsOwnerDishonest); {
+		case capture.Amount > reserveAmount && capture.Loss == client.LossUnfunded && isDishonest && capture.IsOwnerDishonest:
+		case isFare && isCaptured && !isCounted[capture.PaymentID]:
+			isCounted[capture.PaymentID] = true
 			counts[key]++
 			captured[capture.Owner] += capture.Amount
-		case isFare && capture.Loss == client.LossNumberUsed:
+		case isFare && (isCaptured || capture.Status == client.CaptureUnattributed || capture.Loss == client.LossNumberUsed && isDishonest):
 			counts[key] += 0
 		case s.ctx.Err() == nil:
 			s.addViolation(promises.PromiseReserves, "a depot reports %+v", capture)

@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"voltra.dev/voltra/payment"
+)
+
+// explainRefusal sets the result of a voucher whose capture is refused, unless proven accounts allow another capture.
+// The journal can be incomplete, so a register that forbids the voucher proves no loss: its own capture can have set it.
+// The register is read after the balance, so it reflects every capture that has lowered that balance.
+func (d *depot) explainRefusal(ctx context.Context, fare *Fare, capture *Capture, minCheckpoint uint64) error {
+	voucher := &fare.Voucher.Voucher
+	account, err := d.client.readAccountAfter(ctx, capture.Reserve, minCheckpoint)
+	if err != nil {
+		return err
+	} else if !account.IsVerified {
+		return errors.New("no gateway proves an account for the reserve")
+	}
+	register, err := d.client.readAccountOrAbsence(ctx, payment.ComputeRegisterAddress(capture.Reserve, voucher.Number/payment.VouchersPerRegister), account.Checkpoint.Number)
+	if err != nil {
+		return err
+	}
+	// From the expiry on, an honest owner releases the balance and uses the register again.
+	precedesExpiry := func(proven Account) bool {
+		return proven.Checkpoint.Cutoff.Add(checkpointTimeMargin).Unix() < int64(voucher.ExpiresAt)
+	}
+	switch {
+	case !voucher.IsCapturable(register.NextSequence):
+		capture.Status = CaptureUnattributed
+		capture.IsOwnerDishonest = register.NextSequence>>payment.VouchersPerRegister != voucher.ExpiresAt && precedesExpiry(register)
+		return d.recoverCapture(ctx, fare, capture)
+	case max(time.Now().Unix(), account.Checkpoint.Cutoff.Unix()) >= int64(voucher.ExpiresAt):
+		capture.Status, capture.Loss = CaptureLost, LossExpired
+	case account.Balance < capture.Amount:
+		capture.Status, capture.Loss, capture.IsOwnerDishonest = CaptureLost, LossUnfunded, precedesExpiry(account)
+	}
+	return nil
+}
+
+// recoverCapture adds the voucher's final capture to the journal if a gateway proves one. Finding none proves nothing.
+func (d *depot) recoverCapture(ctx context.Context, fare *Fare, capture *Capture) error {
+	if _, isCaptured := d.getFinalCapture(&fare.Voucher.Voucher); isCaptured {
+		return nil
+	}
+	ctx, cancel := d.client.limitContext(ctx)
+	defer cancel()
+	voucher := &fare.Voucher.Voucher
+	reader := saleReader{client: d.client, sale: Sale{payee: voucher.Operator, amount: fare.Amount, reference: voucher.Reference, minAmount: 1}}
+	found, err := awaitFirstValue(queryWithFanout(ctx, d.client, 1, func(gateway string) (payment.Signed, error) {
+		reported, err := reader.fetchPayments(ctx, gateway, saleQuery{asksForProof: true, hasOtherAmounts: true, limit: payment.MaxSalePayments})
+		for _, claim := range reported {
+			signed := d.key.SignCapture(d.network, voucher, claim.Payment.Amount, claim.Payment.LastEpoch)
+			if signed.Amount <= voucher.Amount && signed.ComputeID(d.network) == claim.PaymentID {
+				return signed, reader.verifyPacedClaim(ctx, &claim)
+			}
+		}
+		return payment.Signed{}, errors.Join(err, ErrNoPayment)
+	}))
+	if err != nil {
+		capture.Detail = "this journal has no capture of its number, and no gateway proves one; use the journal that has it, or add an archive as a gateway"
+		return nil
+	}
+	return d.recordOutcome(&journalRecord{Status: payment.StatusFinal, Payment: found, Type: fare.Type, TapID: fare.TapID})
+}
+
+// attributeNumbers runs after all captures. It names the voucher that has each used number, and the owners who have signed one twice.
+func (d *depot) attributeNumbers(fares []*Fare, captures []Capture) {
+	signedDigests := map[voucherNumber][]payment.Hash{}
+	for index, fare := range fares {
+		if number := getVoucherNumber(&fare.Voucher.Voucher); captures[index].Loss != LossInvalid {
+			signedDigests[number] = append(signedDigests[number], fare.Voucher.Voucher.ComputeDigest(d.network))
+		}
+	}
+	for index := range captures {
+		capture, voucher := &captures[index], &fares[index].Voucher.Voucher
+		if capture.Status != CaptureUnattributed {
+			continue
+		}
+		final, isCaptured := d.getFinalCapture(voucher)
+		if digest := voucher.ComputeDigest(d.network); isCaptured && final.GetVoucher().ComputeDigest(d.network) == digest {
+			capture.setCaptured(CaptureEarlier, &final, d.network)
+		} else if isCaptured {
+			capture.Status, capture.Loss, capture.IsOwnerDishonest, capture.Detail = CaptureLost, LossNumberUsed, true, ""
+		} else if slices.ContainsFunc(signedDigests[getVoucherNumber(voucher)], func(other payment.Hash) bool { return other != digest }) {
+			capture.IsOwnerDishonest = true
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package client
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/payment"
+)
+
+// serveReserve returns a gateway that proves riderReserve after the captures of vouchers, from a balance of 300. It lists no sale.
+func (f *fakeNetwork) serveReserve(vouchers ...payment.Voucher) http.HandlerFunc {
+	state := ledger.NewState(f.genesis, requireValue(ledger.NewGenesisAccounts([]payment.Address{riderReserve.ComputeAddress(), transportKey.GetAddress()}, []uint64{300, 1})))
+	state.Commit(state.Prepare(ledger.Input{TimeMillis: uint64(time.Now().UnixMilli())})) // Its time is the cutoff of the next one.
+	var captures []*lane.Payment
+	for index, voucher := range vouchers {
+		signed := transportKey.SignCapture(f.GetID(), &voucher, voucher.Amount, fakeEpoch)
+		signed.Sequence = uint64(index)
+		captures = append(captures, new(lane.NewPayment(f.GetID(), &signed)))
+	}
+	state.Commit(state.Prepare(ledger.Input{TimeMillis: uint64(time.Now().UnixMilli()), Eligible: captures}))
+	snapshot := &fakeSnapshot{state: state, header: *state.GetHeader()}
+	snapshot.header.Number = fakeEpoch
+	snapshot.certificate = f.buildCertificate(&snapshot.header, f.quorum)
+	return routeRequests("/proof", snapshot.serveProofs(0), f.serveHonestly)
+}
+
+func (f *fakeNetwork) signFare(number uint16, amount uint64, lifetime time.Duration) Fare {
+	voucher := payment.Voucher{Reserve: riderReserve, Number: number, Amount: amount, ExpiresAt: uint64(time.Now().Add(lifetime).Unix()), Reference: newFareRequest(amount).Reference}
+	riderKey.SignVoucher(f.GetID(), &voucher)
+	return Fare{Type: FareSingle, Amount: amount, Voucher: payment.EndorsedVoucher{Voucher: voucher, Endorsement: transportKey.SignEndorsement(f.GetID(), riderReserve, 300, voucher.ExpiresAt)}}
+}
+
+// captureRefusedFares returns the results for fares whose captures are refused in a journal that has a final capture of each of journaled.
+func (f *fakeNetwork) captureRefusedFares(t *testing.T, journaled, fares []Fare, gateways ...http.HandlerFunc) string {
+	config := DepotConfig{Key: transportKey, JournalPath: filepath.Join(t.TempDir(), "journal")}
+	journal, _, err := openLineFile[journalRecord](config.JournalPath)
+	require.NoError(t, err)
+	for status, listed := range map[payment.Status][]Fare{payment.StatusFinal: journaled, payment.StatusRefused: fares} {
+		for _, fare := range listed {
+			signed := transportKey.SignCapture(f.GetID(), &fare.Voucher.Voucher, fare.Amount, fakeEpoch)
+			require.NoError(t, journal.appendValue(journalRecord{Status: status, Payment: signed, Type: fare.Type, Epoch: fakeEpoch}))
+		}
+	}
+	require.NoError(t, journal.closeFile())
+	var results []string
+	for _, capture := range requireValue(f.newClient(t, gateways...).CaptureFares(limitTime(t, time.Minute), config, fares)) {
+		results = append(results, fmt.Sprintf("%s/%s/%t", capture.Status, capture.Loss, capture.IsOwnerDishonest))
+	}
+	return strings.Join(results, " ")
+}
+
+func TestDepotReportsLossesAndDishonestyOnlyWithProof(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		fare, rival, overdraft := f.signFare(0, 200, time.Hour), f.signFare(0, 50, time.Hour), f.signFare(1, 200, time.Hour)
+		otherRegister, expired := f.signFare(32, 200, time.Hour), f.signFare(2, 10, -time.Hour)
+		captured := f.serveReserve(fare.Voucher.Voucher)
+		hidingRegister := routeRequests(fare.Voucher.Voucher.ComputeAddress().String(), captured, routeRequests("/v1/accounts/", f.serveAbsence(captured), captured))
+		for name, test := range map[string]struct {
+			journaled, fares []Fare
+			gateways         []http.HandlerFunc
+			expected         string
+		}{
+			"captured with another journal":    {nil, []Fare{fare}, []http.HandlerFunc{captured}, "unattributed//false"},
+			"two vouchers with one number":     {nil, []Fare{fare, rival}, []http.HandlerFunc{captured}, "unattributed//true unattributed//true"},
+			"the other voucher is captured":    {[]Fare{fare}, []Fare{rival}, []http.HandlerFunc{captured}, "lost/number_used/true"},
+			"overdraft":                        {nil, []Fare{overdraft, otherRegister}, []http.HandlerFunc{captured}, "lost/unfunded/true lost/unfunded/true"},
+			"register reused after the expiry": {nil, []Fare{expired}, []http.HandlerFunc{captured}, "unattributed//false"},
+			"register reused too early":        {nil, []Fare{f.signFare(2, 10, time.Hour/2)}, []http.HandlerFunc{captured}, "unattributed//true"},
+			"expired":                          {nil, []Fare{expired}, []http.HandlerFunc{f.serveReserve()}, "lost/expired/false"},
+			"a gateway hides the register":     {nil, []Fare{fare}, []http.HandlerFunc{hidingRegister, serveNothing}, "unknown//false"},
+			"another one proves it late":       {nil, []Fare{fare}, []http.HandlerFunc{hidingRegister, delayRequests(7*time.Second, captured)}, "unattributed//false"},
+		} {
+			require.Equal(t, test.expected, f.captureRefusedFares(t, test.journaled, test.fares, test.gateways...), name)
+		}
+	})
+}
+
+// serveAbsence answers each request for an account with the proof that gateway has for an address without one.
+func (f *fakeNetwork) serveAbsence(gateway http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		request = request.Clone(request.Context())
+		request.URL.Path = "/v1/accounts/" + shop.String() + "/proof"
+		gateway(writer, request)
+	}
+}
