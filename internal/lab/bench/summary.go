@@ -21,6 +21,8 @@ type Summary struct {
 	monitor.Resources
 	Generator load.Report    `json:"generator"`
 	Events    *faults.Events `json:"events,omitempty"`
+	// TimeToReplace runs from an operator's request for a new key until that key votes.
+	TimeToReplace *history.Quantiles `json:"time_to_replace_ms,omitempty"`
 	// TimeToVote runs from the restart of a process until it votes again.
 	TimeToVote         *history.Quantiles `json:"time_to_vote_ms,omitempty"`
 	CreatedWalletCount int                `json:"created_wallet_count,omitempty"`
@@ -43,6 +45,9 @@ func NewSummary(checked scenario.Summary, plan *faults.Plan, observation faults.
 	if events := plan.Events; events.PartitionPercent > 0 || events.RestartCount > 0 || events.KillAt > 0 {
 		summary.Events = &events
 	}
+	if len(observation.TimesToReplace) > 0 {
+		summary.TimeToReplace = new(history.ComputeQuantiles(observation.TimesToReplace))
+	}
 	if len(observation.TimesToVote) > 0 {
 		summary.TimeToVote = new(history.ComputeQuantiles(observation.TimesToVote))
 	}
@@ -64,6 +69,9 @@ func (s *Summary) FormatText() string {
 	text.WriteString(s.Summary.FormatText() + s.Resources.FormatText() + s.Generator.FormatText())
 	if s.CreatedWalletCount > 0 || s.NewAccountPercent > 0 {
 		fmt.Fprintf(&text, "accounts    %d created before the run, and one by %g%% of its payments\n", s.CreatedWalletCount, s.NewAccountPercent)
+	}
+	if s.TimeToReplace != nil {
+		fmt.Fprintf(&text, "new keys    %d voted after p50 %v, max %v\n", s.TimeToReplace.Count, s.TimeToReplace.P50, s.TimeToReplace.Max)
 	}
 	if s.TimeToVote != nil {
 		fmt.Fprintf(&text, "restarts    %d validators voted again after p50 %v, max %v\n", s.TimeToVote.Count, s.TimeToVote.P50, s.TimeToVote.Max)

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,8 @@ type Observation struct {
 	Epochs      []epochs.Epoch       `json:"epochs"`
 	// TimesToVote has, for each restart, the time from the start of the process until it voted again.
 	TimesToVote []history.Millis `json:"times_to_vote_ms,omitempty"`
+	// TimesToReplace has, for each replaced key, the time from the operator's request until its successor voted.
+	TimesToReplace []history.Millis `json:"times_to_replace_ms,omitempty"`
 	// Problems names the validators that were not voting at the end.
 	Problems []string `json:"problems,omitempty"`
 }
@@ -81,15 +84,13 @@ func (h *Host) Close() {
 	h.httpClient.CloseIdleConnections()
 }
 
-// ListHonestTargets returns the local validators that the plan does not make faulty.
+// ListHonestTargets returns the local validators that the plan neither makes faulty nor replaces.
 func (h *Host) ListHonestTargets(plan *Plan) []monitor.Target {
 	var targets []monitor.Target
 	for _, validator := range h.validators {
-		if !slices.Contains(plan.Conditions.FaultyValidators, protocol.ValidatorIndex(validator.Index)) {
-			targets = append(targets, validator.Target)
-		}
+		targets = append(targets, validator.Target)
 	}
-	return targets
+	return plan.FilterHonest(targets)
 }
 
 // RunPlan applies the states of a plan at their times and measures the honest validators, until ctx ends.
@@ -143,19 +144,28 @@ func (h *Host) startProbe(target monitor.Target) {
 	ctx, start, elapsed := h.probeContext, time.Now(), new(history.Infinite)
 	h.timesToVote = append(h.timesToVote, elapsed)
 	h.probes.Go(func() {
-		for monitor.SleepUntil(ctx, time.Now().Add(probeInterval)) == nil {
-			if h.checkVoting(ctx, target) == nil {
-				*elapsed = history.ConvertToMillis(time.Since(start))
-				return
-			}
+		if WaitUntilVoting(ctx, h.httpClient, target) == nil {
+			*elapsed = history.ConvertToMillis(time.Since(start))
 		}
 	})
 }
 
-func (h *Host) checkVoting(ctx context.Context, target monitor.Target) error {
+// WaitUntilVoting polls a validator until it votes. If ctx ends first, the error describes its last state.
+func WaitUntilVoting(ctx context.Context, httpClient *http.Client, target monitor.Target) (cause error) {
+	for monitor.SleepUntil(ctx, time.Now().Add(probeInterval)) == nil {
+		if err := checkVoting(ctx, httpClient, target); err == nil {
+			return nil
+		} else if ctx.Err() == nil {
+			cause = err
+		}
+	}
+	return cmp.Or(cause, ctx.Err())
+}
+
+func checkVoting(ctx context.Context, httpClient *http.Client, target monitor.Target) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	status, err := api.FetchStatus(ctx, h.httpClient, target.APIURL)
+	status, err := api.FetchStatus(ctx, httpClient, target.APIURL)
 	if err == nil && (status.State != replica.StateVoting.String() || !status.IsReady) {
 		return fmt.Errorf("state is %s at checkpoint %d: %s", status.State, status.Checkpoint, status.Detail)
 	}
@@ -167,7 +177,7 @@ func (h *Host) ListProblems(ctx context.Context, plan *Plan) []string {
 	targets := h.ListHonestTargets(plan)
 	problems := make([]string, len(targets))
 	monitor.VisitTargets(targets, func(position int, target monitor.Target) {
-		if err := h.checkVoting(ctx, target); err != nil {
+		if err := checkVoting(ctx, h.httpClient, target); err != nil {
 			problems[position] = fmt.Sprintf("validator %d is not voting: %v", target.Index, err)
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"voltra.dev/voltra/internal/lab/labnode"
+	"voltra.dev/voltra/internal/lab/monitor"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/protocol"
 )
@@ -91,9 +92,19 @@ type Plan struct {
 	// Conditions holds for the whole run, except for its Minority and IsMeasuring.
 	Conditions     labnode.Conditions
 	ValidatorCount int
+	// Replaced are the validators whose seats get other keys. The caller starts their successors.
+	Replaced []protocol.ValidatorIndex
 	// Start is the wall-clock time of offset 0.
 	Start            time.Time
 	WarmUp, Duration time.Duration
+}
+
+// FilterHonest removes the faulty and the replaced validators from targets, in place.
+func (p *Plan) FilterHonest(targets []monitor.Target) []monitor.Target {
+	excluded := slices.Concat(p.Conditions.FaultyValidators, p.Replaced)
+	return slices.DeleteFunc(targets, func(target monitor.Target) bool {
+		return slices.Contains(excluded, protocol.ValidatorIndex(target.Index))
+	})
 }
 
 // listOffsets returns the ascending offsets at which the state can change.

@@ -203,9 +203,8 @@ func (f *Fleet) Prepare(progress io.Writer) error {
 		return err
 	}
 	options := genesis.Options{TimeMillis: genesisTimeMillis + uint64(f.RunID), PeakRate: f.PeakRate, LaneCount: f.LaneCount}
-	for index, location := range f.placements {
-		options.Validators = append(options.Validators,
-			node.NewDescriptor(fmt.Sprintf("validator-%d", index), joinHostPort(location.hostName, location.port), f.deriveValidatorSeed(index)))
+	for index := range f.placements {
+		options.Validators = append(options.Validators, f.buildDescriptor(index))
 	}
 	g, err := genesis.NewWithTestWallets(options, f.WalletCount)
 	if err != nil {
@@ -216,7 +215,11 @@ func (f *Fleet) Prepare(progress io.Writer) error {
 		return err
 	}
 	for _, validator := range f.ListLocalValidators() {
-		if err := f.writeValidatorFiles(validator.Index); err != nil {
+		err := f.writeValidatorFiles(validator.Index, f.buildConfig(validator.Index))
+		if _, statErr := os.Stat(validator.DataDirectory); err == nil && statErr != nil {
+			err = storage.Format(nil, validator.DataDirectory, keyring.DerivePublicKey(f.deriveValidatorSeed(validator.Index)))
+		}
+		if err != nil {
 			return fmt.Errorf("validator %d: %w", validator.Index, err)
 		}
 	}
@@ -231,6 +234,11 @@ func (f *Fleet) deriveValidatorSeed(index int) [32]byte {
 	return sha256.Sum256(fmt.Appendf(nil, "voltra-lab-validator/%d/%d", f.Seed, index))
 }
 
+func (f *Fleet) buildDescriptor(index int) genesis.Validator {
+	location := f.placements[index]
+	return node.NewDescriptor(fmt.Sprintf("validator-%d", index), joinHostPort(location.hostName, location.port), f.deriveValidatorSeed(index))
+}
+
 func (f *Fleet) buildConfig(index int) *config.Config {
 	configuration := config.GetDefault()
 	labnode.EditConfig(configuration, f.MaxDatagramBytes)
@@ -242,20 +250,14 @@ func (f *Fleet) buildConfig(index int) *config.Config {
 	return configuration
 }
 
-func (f *Fleet) writeValidatorFiles(index int) error {
-	configuration := f.buildConfig(index)
+// writeValidatorFiles writes the configuration, and the key unless it exists.
+func (f *Fleet) writeValidatorFiles(index int, configuration *config.Config) error {
 	encoded, err := configuration.Encode()
 	if err != nil {
 		return err
 	}
 	if err := os.MkdirAll(f.getValidatorPath(index, ""), 0o755); err != nil {
 		return err
-	}
-	dataDirectory := f.getValidatorPath(index, configuration.Storage.DataDirectory)
-	if _, err := os.Stat(dataDirectory); err != nil {
-		if err := storage.Format(nil, dataDirectory, keyring.DerivePublicKey(f.deriveValidatorSeed(index))); err != nil {
-			return err
-		}
 	}
 	keyPath := f.getValidatorPath(index, configuration.KeyPath)
 	if _, err := os.Stat(keyPath); err != nil {
@@ -288,6 +290,15 @@ func (f *Fleet) ListLocalValidators() []faults.Validator {
 		}
 	}
 	return validators
+}
+
+// listTargets returns the validators of all hosts.
+func (f *Fleet) listTargets() []monitor.Target {
+	targets := make([]monitor.Target, len(f.placements))
+	for index, location := range f.placements {
+		targets[index] = monitor.Target{Index: index, APIURL: location.getAPIURL()}
+	}
+	return targets
 }
 
 // newRecord returns the fields that every record of this host has.

@@ -83,14 +83,16 @@ func TestStatusNamesTheLogOfAValidatorWithoutAnswer(t *testing.T) {
 func TestInvalidPhasesNameTheCause(t *testing.T) {
 	f := prepareHost(t, 0)
 	for content, expected := range map[string]string{
-		`{}`:                                    "JSON array",
-		`[{"command":"ls"}]`:                    "unknown field",
-		`[{"rate":1,"name":"../x"}]`:            "name",
-		`[{"rate":2000}]`:                       "peak-rate",
-		`[{"rate":1,"faulty":"slow"}]`:          "faulty mode",
-		`[{"rate":1,"geography":"mars"}]`:       "geography",
-		`[{"rate":1,"erase":true}]`:             "restart count",
-		`[{"rate":1,"partition_percent":80.0}]`: "partition",
+		`{}`:                                             "JSON array",
+		`[{"command":"ls"}]`:                             "unknown field",
+		`[{"rate":1,"name":"../x"}]`:                     "name",
+		`[{"rate":2000}]`:                                "peak-rate",
+		`[{"rate":1,"faulty":"slow"}]`:                   "faulty mode",
+		`[{"rate":1,"geography":"mars"}]`:                "geography",
+		`[{"rate":1,"replaced_key_count":3}]`:            "replaced_key_count is 3",
+		`[{"rate":1,"replaced_key_count":1},{"rate":1}]`: "last phase",
+		`[{"rate":1,"erase":true}]`:                      "restart count",
+		`[{"rate":1,"partition_percent":80.0}]`:          "partition",
 	} {
 		phases, err := ParsePhases([]byte(content))
 		if err == nil {

@@ -24,7 +24,6 @@ import (
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/lab/workload"
 	"voltra.dev/voltra/internal/ledger"
-	"voltra.dev/voltra/internal/protocol"
 )
 
 // PhaseResult is one load host's view of a phase. Only Merge checks the promises.
@@ -118,14 +117,14 @@ func (h *loadHost) sendPhase(ctx context.Context, phase ScheduledPhase, laterCou
 	sent, err := load.Run(ctx, load.Config{
 		Network: h.network, Genesis: h.Genesis, GetAddress: h.wallets.GetKey, GatewayURLs: h.chooseGatewayURLs(config), AccompliceURL: h.chooseAccompliceURL(phase), Links: phase.Links,
 		Source: source, Tills: phase.getTills(), Start: phase.GetStart(), Timeout: faults.ConvertSeconds(phase.TimeoutSeconds),
-		Checkpoint: monitor.FetchHighestNumber(ctx, h.listAuditTargets(), load.SigningLead),
+		Checkpoint: monitor.FetchHighestNumber(ctx, h.listAuditTargets(phase), load.SigningLead),
 	})
 	if err != nil {
 		return nil, err
 	}
 	stored := &loadRecord{Workload: config, PaymentCount: len(sent.Payments), Report: sent.Report}
 	if monitor.SleepUntil(ctx, phase.getRecoveryStart()) == nil {
-		if _, err := sent.Audit(ctx, load.AuditConfig{Network: h.network, Honest: h.listAuditTargets(), Limit: h.auditLimit}); err != nil {
+		if _, err := sent.Audit(ctx, load.AuditConfig{Network: h.network, Honest: h.listAuditTargets(phase), Limit: h.auditLimit}); err != nil {
 			stored.Problems = []string{fmt.Sprintf("host %d: %v", h.HostIndex, err)}
 		}
 	}
@@ -199,15 +198,10 @@ func (h *loadHost) chooseGatewayURLs(config workload.RetailConfig) [][]string {
 }
 
 // listAuditTargets omits the validators that any phase can make faulty, because an audit can outlast its phase.
-func (h *loadHost) listAuditTargets() []monitor.Target {
-	faulty := scenario.ChooseFaultyValidators(h.Seed, h.ValidatorCount)
-	var targets []monitor.Target
-	for index, location := range h.placements {
-		if !slices.Contains(faulty, protocol.ValidatorIndex(index)) {
-			targets = append(targets, monitor.Target{Index: index, APIURL: location.getAPIURL()})
-		}
-	}
-	return targets
+func (h *loadHost) listAuditTargets(phase ScheduledPhase) []monitor.Target {
+	plan := phase.buildFaultPlan(h.Network)
+	plan.Conditions.FaultyValidators = scenario.ChooseFaultyValidators(h.Seed, h.ValidatorCount)
+	return plan.FilterHonest(h.listTargets())
 }
 
 // chooseAccompliceURL returns the lying validator that takes this host's double spends, or "".

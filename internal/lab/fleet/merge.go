@@ -174,6 +174,7 @@ func summarizePhase(records []*record, checkpoints []history.Checkpoint, lastNum
 			observation.Usage.Add(current.Observation.Usage)
 			observation.Epochs = epochs.Merge(observation.Epochs, current.Observation.Epochs)
 			observation.TimesToVote = append(observation.TimesToVote, current.Observation.TimesToVote...)
+			observation.TimesToReplace = append(observation.TimesToReplace, current.Observation.TimesToReplace...)
 			observation.Problems = append(observation.Problems, current.Observation.Problems...)
 			continue
 		}

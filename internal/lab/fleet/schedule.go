@@ -55,6 +55,8 @@ type Phase struct {
 	Split               scenario.Split      `json:"split"`
 	TickMillis          float64             `json:"tick_ms,omitempty"`
 	BatchIntervalMillis float64             `json:"batch_interval_ms,omitempty"`
+	// ReplacedKeyCount honest seats request new keys at the start of the measured period.
+	ReplacedKeyCount int `json:"replaced_key_count,omitempty"`
 	faults.Events
 }
 
@@ -112,6 +114,8 @@ func (p *Phase) validate(network Network) error {
 		return fmt.Errorf("busy_payer_rate is %g; expected at most half of the rate and %d, without a ramp", p.BusyPayerRate, workload.MaxBusyPayerRate)
 	case !isWithin(p.TimeoutSeconds, 1, maxPhaseSeconds) || !isWithin(p.TickMillis, 0, 10_000) || !isWithin(p.BatchIntervalMillis, 0, 10_000):
 		return fmt.Errorf("timeout_seconds is %g, tick_ms is %g and batch_interval_ms is %g; expected 1 to %d, and 0 to 10000", p.TimeoutSeconds, p.TickMillis, p.BatchIntervalMillis, maxPhaseSeconds)
+	case p.ReplacedKeyCount < 0 || p.ReplacedKeyCount > network.ValidatorCount/5:
+		return fmt.Errorf("replaced_key_count is %d; expected 0 to %d, a fifth of the validators", p.ReplacedKeyCount, network.ValidatorCount/5)
 	}
 	return errors.Join(p.Faulty.Validate(), p.Split.Validate(), p.getTills().Validate(), p.Validate(network.ValidatorCount, faults.ConvertSeconds(p.Seconds)))
 }
@@ -156,8 +160,10 @@ func (p *ScheduledPhase) buildFaultPlan(network Network) *faults.Plan {
 	if p.Faulty != scenario.FaultyNone {
 		conditions.FaultyValidators = scenario.ChooseFaultyValidators(network.Seed, network.ValidatorCount)
 	}
+	// The faulty and the restarted validators come from the start of this order.
+	replaced := scenario.ShuffleValidators(network.Seed, network.ValidatorCount)[network.ValidatorCount-p.ReplacedKeyCount:]
 	return &faults.Plan{
-		Events: p.Events, Conditions: conditions, ValidatorCount: network.ValidatorCount,
+		Events: p.Events, Conditions: conditions, ValidatorCount: network.ValidatorCount, Replaced: replaced,
 		Start: p.GetStart(), WarmUp: faults.ConvertSeconds(p.WarmUpSeconds), Duration: faults.ConvertSeconds(p.Seconds),
 	}
 }
@@ -167,6 +173,9 @@ func (f *Fleet) PlanPhases(phases []Phase, start time.Time) ([]ScheduledPhase, e
 	scheduled := make([]ScheduledPhase, len(phases))
 	for index, phase := range phases {
 		links, err := geography.Load(phase.Geography)
+		if phase.ReplacedKeyCount > 0 && index+1 < len(phases) {
+			err = errors.Join(err, errors.New("only the last phase can have a replaced_key_count"))
+		}
 		if err = errors.Join(err, phase.validate(f.Network)); err != nil {
 			return nil, fmt.Errorf("phase %d (%s): %w", index, phase.Name, err)
 		}

@@ -62,9 +62,10 @@ type supervisor struct {
 
 	waitingCount atomic.Int32 // phases that wait for the mutex
 
-	mutex     sync.Mutex // held for a whole phase
-	processes *validatorProcesses
-	host      *faults.Host
+	mutex      sync.Mutex // held for a whole phase
+	processes  *validatorProcesses
+	host       *faults.Host
+	successors successors
 }
 
 // Supervise runs the local validators as `executable node` and follows the schedule, until ctx ends.
@@ -93,6 +94,7 @@ func (f *Fleet) Supervise(ctx context.Context, executable, profilePath string, l
 	logger.Info("validators started", "indexes", indexes)
 	s.host = faults.NewHost(s.processes, validators, f.getPath(conditionsName))
 	defer s.host.Close()
+	defer s.successors.stopProcesses()
 	follower{fleet: f, logger: logger, runPhase: s.runPhase}.followSchedule(ctx)
 	return nil
 }
@@ -110,6 +112,12 @@ func (s *supervisor) runPhase(ctx context.Context, phase ScheduledPhase, _ int) 
 			problems = append(problems, fmt.Sprintf("host %d: %v", s.fleet.HostIndex, err))
 		}
 	}
+	replaced := make(chan error)
+	go func() {
+		ctx, cancel := context.WithDeadline(ctx, phase.GetEnd().Add(-recordLead))
+		defer cancel()
+		replaced <- s.successors.replaceKeys(ctx, s.fleet, s.processes.executable, plan)
+	}()
 	faultContext, cancel := context.WithDeadline(ctx, phase.getRecoveryStart())
 	usage, err := s.host.RunPlan(faultContext, plan)
 	cancel()
@@ -123,7 +131,9 @@ func (s *supervisor) runPhase(ctx context.Context, phase ScheduledPhase, _ int) 
 
 	collectContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout/2)
 	defer cancel()
+	addProblem(<-replaced)
 	observation := s.host.TakeObservation(collectContext, plan)
+	observation.TimesToReplace, problems = s.successors.timesToVote, append(problems, s.successors.problems...)
 	observation.Usage, observation.Problems = usage, append(problems, s.host.ListProblems(collectContext, plan)...)
 	result := s.fleet.newRecord(phase, isInterrupted)
 	result.Observation = &observation
