@@ -71,6 +71,13 @@ func (r *Recorder) addEpoch(header *ledger.Header, offset int) {
 
 func (r *Recorder) getClosingEpoch() *Epoch { return &r.epochs[len(r.epochs)-2] }
 
+// IsAt reports whether header is that of the last checkpoint that r has noted, so that r can go on after it.
+func (r *Recorder) IsAt(header *ledger.Header) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.getClosingEpoch().Number == header.Number+1
+}
+
 // RecordStatus notes the view of the checkpoint that is being formed.
 func (r *Recorder) RecordStatus(status *replica.Status) {
 	r.mutex.Lock()

@@ -33,7 +33,9 @@ func (c *controller) createMachine(config replica.SupervisorConfig) (node.Machin
 func (c *controller) newControlledMachine(config replica.Config, inner *replica.Replica) replica.Machine {
 	liar := adversary.New(inner, config)
 	c.liar.Store(liar)
-	c.recorder.Store(epochs.NewRecorder(config.Ledger.GetHeader()))
+	if recorder := c.recorder.Load(); recorder == nil || !recorder.IsAt(config.Ledger.GetHeader()) {
+		c.recorder.Store(epochs.NewRecorder(config.Ledger.GetHeader()))
+	}
 	return &controlledMachine{Liar: liar, controller: c, config: config, members: config.Ledger.GetGovernance().Current}
 }
 

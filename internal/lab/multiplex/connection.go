@@ -258,6 +258,8 @@ func (c *connection) handleStreamFrame(current *Exchange, frame http2.Frame) err
 				current.RetryAfter = field.Value
 			case "retry-after-ms":
 				current.RetryAfterMillis = field.Value
+			case "voltra-configuration":
+				current.configuration = field.Value
 			}
 		}
 		hasEnded = frame.StreamEnded()

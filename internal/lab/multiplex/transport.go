@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
 )
 
@@ -49,6 +50,7 @@ type Exchange struct {
 	// connection.mutex guards the following fields until the exchange is complete.
 	streamID                     uint32
 	isComplete                   bool
+	configuration                string
 	Status                       int
 	RetryAfter, RetryAfterMillis string
 	Content                      []byte
@@ -110,7 +112,7 @@ func (t *Transport) Close() {
 	t.ticks.Wait()
 }
 
-// RoundTrip implements http.RoundTripper. Of the headers, it sends only Content-Type and returns only Retry-After and Retry-After-Ms.
+// RoundTrip implements http.RoundTripper. Of the headers, it sends only Content-Type and returns only Retry-After, Retry-After-Ms and Voltra-Configuration.
 func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	body, err := readBody(request)
 	if err != nil {
@@ -137,6 +139,9 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response := &http.Response{
 		StatusCode: current.Status, Status: http.StatusText(current.Status), ProtoMajor: 2, Request: request, Header: http.Header{},
 		ContentLength: int64(len(current.Content)), Body: io.NopCloser(bytes.NewReader(current.Content)),
+	}
+	if current.configuration != "" {
+		response.Header.Set(trust.ConfigurationHeader, current.configuration)
 	}
 	if current.RetryAfter != "" {
 		response.Header.Set("Retry-After", current.RetryAfter)
