@@ -87,13 +87,16 @@ func (g *gatewayChecks) describeClock() string {
 	return fmt.Sprintf("; the clock of this device is %v %s the gateways' clocks", offset.Abs().Round(time.Second), direction)
 }
 
+func (g *gatewayChecks) isNetworkChecked(gateway string) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return time.Since(g.networkCheckTimes[gateway]) < networkCheckLifetime
+}
+
 // checkNetwork returns nil if gateway has recently claimed to serve Config.Network. The outcome of a payment
 // whose ID the client has computed needs no such check, because that ID covers the network ID.
 func (c *Client) checkNetwork(ctx context.Context, gateway string) error {
-	c.checks.mutex.Lock()
-	checkTime := c.checks.networkCheckTimes[gateway]
-	c.checks.mutex.Unlock()
-	if time.Since(checkTime) < networkCheckLifetime {
+	if c.checks.isNetworkChecked(gateway) {
 		return nil
 	}
 	status, err := fetchJSON[payment.ValidatorStatus](ctx, c, gateway+"/v1/status")

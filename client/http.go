@@ -154,10 +154,15 @@ func fetchJSON[T any](ctx context.Context, c *Client, target string) (value T, e
 }
 
 func decodeResponse(content []byte) (payment.Response, error) {
-	if response, isParsed := payment.ParseFinalResponse(content); isParsed {
+	return decodeUsualForm(content, payment.ParseFinalResponse)
+}
+
+// decodeUsualForm is decodeJSON for a response that parse usually accepts.
+func decodeUsualForm[T any](content []byte, parse func([]byte) (T, bool)) (T, error) {
+	if response, isParsed := parse(content); isParsed {
 		return response, nil
 	}
-	var response payment.Response
+	var response T
 	err := decodeJSON(content, &response)
 	return response, err
 }

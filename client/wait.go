@@ -49,6 +49,7 @@ type saleWait struct {
 	initialCollector failover.Collector
 	proofs           proofLease
 	changed          chan struct{} // capacity 1
+	awaitedCount     int
 
 	mutex               sync.Mutex
 	received, unmatched []ReceivedPayment // only appended to
@@ -84,7 +85,7 @@ func (c *Client) runWait(ctx context.Context, sale Sale, awaitedCount int, onPay
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
-	w := c.startWait(ctx, sale)
+	w := c.startWait(ctx, sale, awaitedCount)
 	var received, unmatched []ReceivedPayment
 	var cause error
 	for hasEnded := false; !hasEnded && len(received) < awaitedCount; {
@@ -126,7 +127,7 @@ func (c *Client) newNoPaymentError(cause error, unmatched []ReceivedPayment) err
 }
 
 // startWait asks for attestations right after each report, until one gateway has been the first to deliver some.
-func (c *Client) startWait(ctx context.Context, sale Sale) *saleWait {
+func (c *Client) startWait(ctx context.Context, sale Sale, awaitedCount int) *saleWait {
 	c.mutex.Lock()
 	gateways, collector := c.terminal.GetBestGateways(maxQueryGatewayCount), c.collector
 	proofDelay := c.terminal.ChooseProofDelay(&collector)
@@ -142,7 +143,9 @@ func (c *Client) startWait(ctx context.Context, sale Sale) *saleWait {
 		drawn := count - 1 + rand.IntN(len(gateways)-count+1)
 		gateways[count-1], gateways[drawn] = gateways[drawn], gateways[count-1]
 	}
-	w := &saleWait{saleReader: saleReader{c, sale, time.Now()}, initialCollector: collector, changed: make(chan struct{}, 1), idleGateways: slices.Clone(gateways[count:])}
+	w := &saleWait{
+		saleReader: saleReader{c, sale, time.Now()}, initialCollector: collector, changed: make(chan struct{}, 1), awaitedCount: awaitedCount, idleGateways: slices.Clone(gateways[count:]),
+	}
 	for rank, gateway := range gateways[:count] {
 		step := proofDelay
 		if !collector.IsKnown && rank < failover.WaitFanout {
@@ -153,7 +156,7 @@ func (c *Client) startWait(ctx context.Context, sale Sale) *saleWait {
 	return w
 }
 
-// pollGateways keeps one request open until ctx ends. It changes the gateway after a failure and, unless rank is 0, after each slice.
+// pollGateways keeps one request open until ctx ends or the wait is complete. It changes the gateway after a failure and, unless rank is 0, after each slice.
 func (w *saleWait) pollGateways(ctx context.Context, gateway, rank int, delay time.Duration) {
 	stored, _ := w.client.waitRejections.Load(gateway)
 	if latest, _ := stored.(waitRejection); time.Since(latest.receivedAt) < latest.retryAfter {
@@ -161,7 +164,7 @@ func (w *saleWait) pollGateways(ctx context.Context, gateway, rank int, delay ti
 		sleepFor(ctx, time.Until(w.polls.ReserveTurn(time.Now(), true, latest.retryAfter)))
 	}
 	// The first failure costs no time. Later, gateways that answer at once and uselessly cause no busy loop.
-	for minInterval := time.Duration(0); ctx.Err() == nil; {
+	for minInterval := time.Duration(0); ctx.Err() == nil && !w.isComplete(); {
 		startTime := time.Now()
 		hasProgress, err := w.askGateway(ctx, gateway, delay)
 		if hasProgress || ctx.Err() != nil {
@@ -269,6 +272,12 @@ func (w *saleWait) buildQuery(asksForProof bool) saleQuery {
 		query.limit = 1
 	}
 	return query
+}
+
+func (w *saleWait) isComplete() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.received) >= w.awaitedCount
 }
 
 func (w *saleWait) countKnown() int {

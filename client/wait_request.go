@@ -97,20 +97,24 @@ func (r *saleReader) fetchPayments(ctx context.Context, baseURL string, query sa
 	if len(query.knownIDs) > 0 {
 		target += "&known=" + strings.Join(query.knownIDs, ",")
 	}
-	// A gateway of another network would hold the request for the whole slice, which can outlast the caller's timeout.
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	networkError := make(chan error, 1)
-	go func() {
-		err := c.checkNetwork(ctx, baseURL)
-		if networkError <- err; errors.Is(err, ErrWrongNetwork) {
-			cancel(err)
-		}
-	}()
+	getNetworkError := func() error { return nil }
+	if !c.checks.isNetworkChecked(baseURL) {
+		// A gateway of another network would hold the request for the whole slice, which can outlast the caller's timeout.
+		checkContext, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		networkError := make(chan error, 1)
+		go func() {
+			err := c.checkNetwork(checkContext, baseURL)
+			if networkError <- err; errors.Is(err, ErrWrongNetwork) {
+				cancel(err)
+			}
+		}()
+		ctx, getNetworkError = checkContext, func() error { return <-networkError }
+	}
 	var response payment.SaleResponse
 	content, attestors, err := c.requestOutcomes(ctx, target, nil, query.asksForProof)
 	if err == nil {
-		err = decodeJSON(content, &response)
+		response, err = decodeUsualForm(content, payment.ParseSaleResponse)
 	}
 	if cause := context.Cause(ctx); errors.Is(cause, ErrWrongNetwork) {
 		return nil, cause
@@ -122,7 +126,7 @@ func (r *saleReader) fetchPayments(ctx context.Context, baseURL string, query sa
 		return nil, fmt.Errorf("it has searched the checkpoints %d to %d, expected %d to %d", indexed.First, indexed.Last, required.First, required.Last)
 	}
 	if len(response.Payments) == 0 { // The answer can precede that check.
-		return nil, <-networkError
+		return nil, getNetworkError()
 	}
 	for _, claim := range response.Payments[:min(len(response.Payments), query.limit)] {
 		fields, err := r.decodeFields(&claim, &query)
@@ -131,7 +135,7 @@ func (r *saleReader) fetchPayments(ctx context.Context, baseURL string, query sa
 		}
 		result := Result{PaymentID: fields.ComputeID(c.config.Network.GetID()), Status: payment.StatusFinal, Epoch: claim.Epoch, Gateway: baseURL}
 		if c.config.TrustGateways && claim.PaymentID != result.PaymentID { // No proof follows that would cover the network.
-			return nil, cmp.Or(<-networkError, fmt.Errorf("response has the payment_id %s, expected %s", claim.PaymentID, result.PaymentID))
+			return nil, cmp.Or(getNetworkError(), fmt.Errorf("response has the payment_id %s, expected %s", claim.PaymentID, result.PaymentID))
 		}
 		if slices.Contains(query.knownIDs, result.PaymentID.String()) {
 			return nil, fmt.Errorf("response repeats the known payment %s", result.PaymentID)

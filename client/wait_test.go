@@ -254,3 +254,14 @@ func setCollector(c *Client, gateway *int) {
 		c.collector.Gateway, c.collector.IsKnown = *gateway, true
 	}
 }
+
+func TestCompleteWaitSendsNoFurtherRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSaleFixture(t, time.Second)
+		c := f.newClient(t, f.serveSale(1, 350))
+		w := c.startWait(t.Context(), waitedSale, 1) // Its context outlasts the result.
+		<-w.changed
+		synctest.Wait()
+		require.EqualValues(t, 1, f.requestCount.Load())
+	})
+}

@@ -3,6 +3,7 @@ package failover
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"voltra.dev/voltra/internal/agreement"
@@ -13,6 +14,14 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
 )
+
+// signatureBuffers has room for a usual certificate. Allocating it would be a third of a terminal's garbage.
+type signatureBuffers struct {
+	all        [2 * params.MaxCommitteeSize]protocol.SignedDigest
+	statements [params.MaxCommitteeSize]protocol.SignedDigest
+}
+
+var signatureBufferPool = sync.Pool{New: func() any { return new(signatureBuffers) }}
 
 // VerifyProof returns nil if proof shows outcome to a terminal with order, whose clock reads now. It is safe for concurrent use.
 func VerifyProof(verifier *Verifier, order *Order, now time.Time, outcome payment.Outcome, proof batchcert.Proof) error {
@@ -26,11 +35,13 @@ func VerifyProof(verifier *Verifier, order *Order, now time.Time, outcome paymen
 	if err != nil {
 		return err
 	}
-	signatures, err := verifier.listSeedVotes(order, now, certificate)
+	buffers := signatureBufferPool.Get().(*signatureBuffers)
+	defer signatureBufferPool.Put(buffers)
+	signatures, err := verifier.listSeedVotes(buffers.all[:0], order, now, certificate)
 	if err != nil {
 		return err
 	}
-	statements, err := verifier.listStatements(outcome, certificate)
+	statements, err := verifier.listStatements(buffers.statements[:0], outcome, certificate)
 	if err != nil {
 		return err
 	}
@@ -40,8 +51,8 @@ func VerifyProof(verifier *Verifier, order *Order, now time.Time, outcome paymen
 	return nil
 }
 
-// listSeedVotes returns the signatures that prove certificate.Seed recent, and of the verifier's configuration (R23).
-func (v *Verifier) listSeedVotes(order *Order, now time.Time, certificate *batchcert.Certificate) ([]protocol.SignedDigest, error) {
+// listSeedVotes fills the empty buffer votes with the signatures that prove certificate.Seed recent, and of the verifier's configuration (R23).
+func (v *Verifier) listSeedVotes(votes []protocol.SignedDigest, order *Order, now time.Time, certificate *batchcert.Certificate) ([]protocol.SignedDigest, error) {
 	header, err := ledger.DecodeHeader(certificate.Header)
 	if err != nil {
 		return nil, fmt.Errorf("decode the header of the seed: %w", err)
@@ -54,7 +65,6 @@ func (v *Verifier) listSeedVotes(order *Order, now time.Time, certificate *batch
 	}
 	voted := agreement.Certificate{Epoch: header.Number + 1, View: certificate.View, PreviousRoot: header.ComputeRoot(), ProposalHash: certificate.Seed}
 	digest, hasVoted := voted.ComputeDigest(v.NetworkID, agreement.PhaseCommit), make([]bool, len(order.GetAttestors()))
-	votes := make([]protocol.SignedDigest, 0, len(hasVoted)+v.Committee.Size)
 	for _, vote := range certificate.Votes {
 		if int(vote.Validator) >= len(order.ranks) || int(order.ranks[vote.Validator]) >= len(hasVoted) || hasVoted[order.ranks[vote.Validator]] {
 			return nil, fmt.Errorf("the seed has a vote of validator %d, expected distinct attestors of the request", vote.Validator)
@@ -68,15 +78,14 @@ func (v *Verifier) listSeedVotes(order *Order, now time.Time, certificate *batch
 	return votes, nil
 }
 
-// listStatements returns the signatures with which a threshold of the committee states that outcome.ID is final (R23).
-func (v *Verifier) listStatements(outcome payment.Outcome, certificate *batchcert.Certificate) ([]protocol.SignedDigest, error) {
+// listStatements fills the empty buffer statements with the signatures with which a threshold of the committee states that outcome.ID is final (R23).
+func (v *Verifier) listStatements(statements []protocol.SignedDigest, outcome payment.Outcome, certificate *batchcert.Certificate) ([]protocol.SignedDigest, error) {
 	root, isValid := merkle.ComputeRoot(batchcert.HashLeaf(outcome.ID), int(certificate.LeafIndex), int(certificate.LeafCount), certificate.Path)
 	if !isValid {
 		return nil, fmt.Errorf("a path of %d nodes does not fit leaf %d of %d", len(certificate.Path), certificate.LeafIndex, certificate.LeafCount)
 	}
 	subject := batchcert.Subject{Epoch: outcome.Epoch, LeafCount: certificate.LeafCount, Root: root}
 	committee := batchcert.DrawCommittee(v.NetworkID, v.Committee, certificate.Seed, certificate.Lane)
-	statements := make([]protocol.SignedDigest, 0, v.Committee.Threshold)
 	for _, group := range certificate.Groups {
 		if batchcert.IsExcluded(group.Excluded, certificate.LeafIndex) {
 			return nil, fmt.Errorf("a statement excludes leaf %d", certificate.LeafIndex)

@@ -39,8 +39,8 @@ type PhaseResult struct {
 
 // FormatText returns the result in one line.
 func (r *PhaseResult) FormatText() string {
-	return fmt.Sprintf("%s: %d of %d final, p50 %v, p99 %v; lag p99 %v, %.1f cores; problems %q",
-		r.Phase, r.FinalCount, r.SubmittedCount, r.Latency.P50, r.Latency.P99, r.Generator.Lag.P99, r.Generator.CPUCores, r.Problems)
+	return fmt.Sprintf("%s: %d of %d final, p50 %v, p99 %v; lag p99 %v, %.1f cores, %d page faults; problems %q",
+		r.Phase, r.FinalCount, r.SubmittedCount, r.Latency.P50, r.Latency.P99, r.Generator.Lag.P99, r.Generator.CPUCores, r.Generator.PageFaultCount, r.Problems)
 }
 
 type loadHost struct {

@@ -211,12 +211,12 @@ func summarizePhase(records []*record, checkpoints []history.Checkpoint, lastNum
 	return summary, nil
 }
 
-// mergeReports returns the lag of the host with the highest p99, and the CPU use of all.
+// mergeReports returns the lag and the page faults of the host with the highest p99, and the CPU use of all.
 func mergeReports(reports []load.Report) load.Report {
 	merged := load.Report{ErrorCounts: map[string]int{}}
 	for _, report := range reports {
 		if report.Lag.P99 >= merged.Lag.P99 {
-			merged.Lag = report.Lag
+			merged.Lag, merged.PageFaultCount = report.Lag, report.PageFaultCount
 		}
 		merged.CPUCores = monitor.RoundFigure(merged.CPUCores + report.CPUCores)
 		merged.RequestsPerPayment = monitor.RoundFigure(merged.RequestsPerPayment + report.RequestsPerPayment/float64(len(reports)))

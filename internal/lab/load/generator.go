@@ -74,6 +74,8 @@ type Report struct {
 	UsesSDK             bool    `json:"sdk"`
 	// RequestsPerPayment counts hedges and retries.
 	RequestsPerPayment float64 `json:"requests_per_payment"`
+	// PageFaultCount counts those of the process during the load. Each can take tens of microseconds on a new virtual machine.
+	PageFaultCount int `json:"page_fault_count"`
 	// ErrorCounts counts the funded payments without an outcome, under "unknown".
 	ErrorCounts map[string]int `json:"error_counts,omitempty"`
 	FirstError  string         `json:"first_error,omitempty"`
@@ -81,8 +83,8 @@ type Report struct {
 
 // FormatText returns the report for a terminal.
 func (r *Report) FormatText() string {
-	text := fmt.Sprintf("generator   lag p99 %v, max %v; %.2f cores; %d us and %.2f requests per payment\n",
-		r.Lag.P99, r.Lag.Max, r.CPUCores, r.CPUMicrosPerPayment, r.RequestsPerPayment)
+	text := fmt.Sprintf("generator   lag p99 %v, max %v; %.2f cores; %d us and %.2f requests per payment; %d page faults\n",
+		r.Lag.P99, r.Lag.Max, r.CPUCores, r.CPUMicrosPerPayment, r.RequestsPerPayment, r.PageFaultCount)
 	if r.FirstError != "" {
 		text += fmt.Sprintf("errors      %v; the first: %s\n", r.ErrorCounts, r.FirstError)
 	}
@@ -170,7 +172,8 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		return nil, err
 	}
 
-	startTime, startCPU := time.Now(), readProcessCPU()
+	startTime := time.Now()
+	startCPU, startFaultCount := readProcessUsage()
 	unsigned, queued := make(chan *chunk, maxQueuedChunks), make(chan *chunk, maxQueuedChunks)
 	var stages sync.WaitGroup
 	stages.Go(func() { g.scheduleChunks(ctx, unsigned, queued) })
@@ -184,17 +187,19 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 
 	report := &g.result.Report
 	report.UsesSDK, report.Lag = g.UsesSDK, history.ComputeQuantiles(g.lags)
-	cpuTime := readProcessCPU() - startCPU
+	endCPU, endFaultCount := readProcessUsage()
+	cpuTime := endCPU - startCPU
+	report.PageFaultCount = endFaultCount - startFaultCount
 	report.CPUMicrosPerPayment = cpuTime.Microseconds() / int64(max(1, len(g.result.Payments)))
 	report.CPUCores = monitor.RoundFigure(cpuTime.Seconds() / time.Since(startTime).Seconds())
 	report.RequestsPerPayment = monitor.RoundFigure(float64(g.link.requestCount.Load()) / float64(max(1, len(g.result.Payments))))
 	return &g.result, nil
 }
 
-func readProcessCPU() time.Duration {
+func readProcessUsage() (cpuTime time.Duration, pageFaultCount int) {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), int(usage.Minflt + usage.Majflt)
 }
 
 func (g *generator) scheduleChunks(ctx context.Context, unsigned, queued chan<- *chunk) {

@@ -103,6 +103,7 @@ const mockServerVariable = "VOLTRA_LOAD_MOCK_SERVER"
 
 var (
 	benchmarkUsesSDK        = flag.Bool("sdk", false, "set Config.UsesSDK in BenchmarkGenerator")
+	benchmarkIsCheckout     = flag.Bool("checkout", false, "send checkouts in BenchmarkGenerator, and answer with batch certificates")
 	benchmarkValidatorCount = flag.Int("mock-validators", mockValidatorCount, "number of gateways and attestors in BenchmarkGenerator")
 )
 
@@ -111,7 +112,10 @@ func BenchmarkGenerator(b *testing.B) {
 	g, network := newMockGenesis(b, *benchmarkValidatorCount)
 	if os.Getenv(mockServerVariable) != "" {
 		var urls []string
-		gateway := newMockGateway(g, 250*time.Millisecond)
+		var gateway http.Handler = newMockGateway(g, 250*time.Millisecond)
+		if *benchmarkIsCheckout {
+			gateway = newCheckoutGateway(g, 600*time.Millisecond)
+		}
 		for range g.Validators {
 			urls = append(urls, startServer(b, gateway))
 		}
@@ -120,19 +124,21 @@ func BenchmarkGenerator(b *testing.B) {
 		return
 	}
 	urls, wallets := startMockProcess(b), ledger.NewTestWalletAccounts(mockWalletCount)
-	for _, rate := range []float64{2500, 5000, 15_000, 30_000, 45_000, 60_000} {
+	for _, rate := range []float64{1250, 2500, 5000, 15_000, 30_000, 45_000, 60_000} {
 		b.Run(fmt.Sprint("rate=", rate), func(b *testing.B) {
-			PrepareHeap(rate, workload.Tills{})
+			tills := workload.Tills{IsCheckout: *benchmarkIsCheckout}
+			PrepareHeap(rate, tills)
 			for b.Loop() {
 				config := newTestConfig(b, *benchmarkUsesSDK, g, network, urls, rate, 4*time.Second, 6*time.Second)
-				config.GetAddress = wallets.GetKey
+				config.GetAddress, config.Tills = wallets.GetKey, tills
 				result, err := Run(b.Context(), config)
 				if err != nil {
 					b.Fatal(err)
 				}
-				statistics := (&history.History{Duration: 6 * time.Second, Payments: result.Payments}).ComputeStatistics()
+				statistics := (&history.History{Duration: 6 * time.Second, IsCheckout: tills.IsCheckout, Payments: result.Payments}).ComputeStatistics()
 				b.ReportMetric(float64(result.Report.CPUMicrosPerPayment), "cpu-us/payment")
 				b.ReportMetric(result.Report.RequestsPerPayment, "requests/payment")
+				b.ReportMetric(float64(result.Report.PageFaultCount), "page-faults")
 				b.ReportMetric(float64(result.Report.Lag.P99), "lag-p99-ms")
 				b.ReportMetric(float64(statistics.Latency.P99), "latency-p99-ms")
 			}
@@ -142,7 +148,7 @@ func BenchmarkGenerator(b *testing.B) {
 
 func startMockProcess(b *testing.B) (urls []string) {
 	command := exec.Command(os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkGenerator$", "-test.benchtime=1x", "-test.cpu=16",
-		fmt.Sprint("-mock-validators=", *benchmarkValidatorCount))
+		fmt.Sprint("-mock-validators=", *benchmarkValidatorCount), fmt.Sprint("-checkout=", *benchmarkIsCheckout))
 	command.Env = append(os.Environ(), mockServerVariable+"=1")
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()

@@ -264,6 +264,10 @@ func (c *connection) handleStreamFrame(current *Exchange, frame http2.Frame) err
 		}
 		hasEnded = frame.StreamEnded()
 	case *http2.DataFrame:
+		if current.isPooled && len(current.Content) == 0 && len(frame.Data()) >= minPooledBytes {
+			current.buffer = contentPool.Get().(*contentBuffer)
+			current.Content = current.buffer[:0]
+		}
 		if current.Content = append(current.Content, frame.Data()...); len(current.Content) > maxResponseBytes {
 			c.completeExchange(current, fmt.Errorf("the response exceeds %d bytes", maxResponseBytes))
 			return c.framer.WriteRSTStream(current.streamID, http2.ErrCodeCancel)

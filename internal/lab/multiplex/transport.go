@@ -31,6 +31,7 @@ const (
 	// maxRequestBytes fits the initial window of a stream. maxFrameBytes is the smallest frame size that a server must accept.
 	maxRequestBytes, maxFrameBytes = initialSendWindow, 16384
 	maxResponseBytes               = 4 << 20
+	minPooledBytes                 = 2048
 )
 
 var errClosed = errors.New("the transport is closed")
@@ -42,6 +43,9 @@ type Exchange struct {
 	Body []byte
 	// OnEnd runs on the tick loop once the terminal has the response or Err. After CancelExchange, it may not run.
 	OnEnd func()
+
+	// isPooled selects a contentBuffer for a large response.
+	isPooled bool
 
 	// The tick loop owns these two fields.
 	connection *connection
@@ -55,6 +59,27 @@ type Exchange struct {
 	RetryAfter, RetryAfterMillis string
 	Content                      []byte
 	Err                          error
+	buffer                       *contentBuffer // or nil
+}
+
+// contentBuffer holds a response with the batch certificate of any network.
+type contentBuffer [2 * maxFrameBytes]byte
+
+var contentPool = sync.Pool{New: func() any { return new(contentBuffer) }}
+
+// responseBody returns its buffer, if it has one, to contentPool.
+type responseBody struct {
+	bytes.Reader
+	buffer *contentBuffer
+}
+
+// Close implements io.Closer.
+func (b *responseBody) Close() error {
+	if b.Reset(nil); b.buffer != nil {
+		contentPool.Put(b.buffer)
+	}
+	b.buffer = nil
+	return nil
 }
 
 // eventKind is what arrives at the other end of the link.
@@ -124,7 +149,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	done := make(chan struct{})
 	current := &Exchange{
 		Method: request.Method, Host: request.URL.Host, Path: request.URL.RequestURI(), ContentType: request.Header.Get("Content-Type"),
-		Body: body, OnEnd: func() { close(done) },
+		Body: body, OnEnd: func() { close(done) }, isPooled: true,
 	}
 	t.StartExchange(current)
 	select {
@@ -138,7 +163,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	response := &http.Response{
 		StatusCode: current.Status, Status: http.StatusText(current.Status), ProtoMajor: 2, Request: request, Header: http.Header{},
-		ContentLength: int64(len(current.Content)), Body: io.NopCloser(bytes.NewReader(current.Content)),
+		ContentLength: int64(len(current.Content)), Body: &responseBody{Reader: *bytes.NewReader(current.Content), buffer: current.buffer},
 	}
 	if current.configuration != "" {
 		response.Header.Set(trust.ConfigurationHeader, current.configuration)
