@@ -78,7 +78,7 @@ func (c *Certifier) handleStatement(now time.Time, from protocol.ValidatorIndex,
 		state.createdCounts[signature.Position]++
 	}
 	if batch := state.getAggregation(subject); batch.isNewer(signature.Position, group.Excluded) {
-		batch.addStatement(signedStatement{Signature: signature, excluded: group.Excluded, digest: subject.ComputeDigest(c.config.Members.NetworkID, group.Excluded)})
+		batch.addStatements(signedStatement{claim: c.newClaim(&subject, group.Excluded), Signature: signature})
 		c.answerRequests(now, state, &subject, batch, 0)
 	}
 }

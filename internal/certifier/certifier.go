@@ -28,6 +28,8 @@ type Config struct {
 	MaxMessageBytes int
 	// IsFinal reports whether this validator would attest the payment of an entry as final in epoch, which is live.
 	IsFinal func(epoch uint64, entry *lane.Payment) bool
+	// OnCompleted is called after a job has completed a Ticket.
+	OnCompleted func(now time.Time)
 }
 
 // Certifier is one validator in its roles as a signer, an aggregator and a gateway.
@@ -58,6 +60,8 @@ type seed struct {
 	certificate *agreement.Certificate
 	header      []byte
 	time        time.Time
+	// hasVoted is by validator, and marks the signers of certificate.
+	hasVoted []bool
 }
 
 type laneKey struct {
@@ -103,7 +107,11 @@ func (c *Certifier) RecordCheckpoint(previous *ledger.Header, certificate *agree
 	c.applied = certificate.Epoch
 	// Terminals accept only a seed of their latest configuration.
 	if epoch := c.applied + protocol.LiveEpochCount; previous.BoundaryNumber == 0 || epoch <= previous.BoundaryNumber {
-		c.seeds[epoch] = &seed{certificate: certificate, header: previous.Encode(), time: time.UnixMilli(int64(previous.TimeMillis))}
+		added := &seed{certificate: certificate, header: previous.Encode(), time: time.UnixMilli(int64(previous.TimeMillis)), hasVoted: make([]bool, len(c.config.Members.Validators))}
+		for _, signer := range certificate.Signers {
+			added.hasVoted[signer] = true
+		}
+		c.seeds[epoch] = added
 	}
 	if c.applied == previous.BoundaryNumber {
 		c.endedEpoch = c.applied
@@ -144,17 +152,17 @@ func (c *Certifier) findLane(key laneKey) *laneState {
 	return state
 }
 
-// HandleMessage takes the three kinds of this package. It reports whether the message has completed a certificate of this gateway.
-func (c *Certifier) HandleMessage(now time.Time, from protocol.ValidatorIndex, message []byte) (hasCompleted bool) {
+// HandleMessage takes the three kinds of this package.
+func (c *Certifier) HandleMessage(now time.Time, from protocol.ValidatorIndex, message []byte) {
 	reader := wire.NewReader(message[1:])
 	key, subject := readPrefix(&reader)
 	state := c.findLane(key)
 	if state == nil || reader.HasFailed() || c.hasForged[from] {
-		return false
+		return
 	}
 	if wire.Kind(message[0]) == wire.KindBatchCertificateRequest {
 		c.handleRequest(now, from, state, subject, &reader)
-		return false
+		return
 	}
 	groups := batchcert.ReadGroups(&reader, len(state.committee))
 	switch {
@@ -162,7 +170,10 @@ func (c *Certifier) HandleMessage(now time.Time, from protocol.ValidatorIndex, m
 	case wire.Kind(message[0]) == wire.KindBatchStatement:
 		c.handleStatement(now, from, state, subject, groups[0])
 	default:
-		return c.handleAnswer(from, state, subject, groups)
+		c.handleAnswer(from, state, subject, groups)
 	}
-	return false
+}
+
+func (c *Certifier) newClaim(subject *batchcert.Subject, excluded []uint16) *claim {
+	return &claim{excluded: excluded, digest: subject.ComputeDigest(c.config.Members.NetworkID, excluded)}
 }

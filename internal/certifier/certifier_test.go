@@ -40,6 +40,13 @@ func TestTrafficGrowsWithNeitherTerminalsNorSlowRounds(t *testing.T) {
 	require.Equal(t, expected, n.sentCounts)
 }
 
+func TestGatewayVerifiesAllDatagramsOfItsAnswersInOneJob(t *testing.T) {
+	n := newNetwork(t)
+	require.Equal(t, 1, n.countRounds(n.addBatch(10)...))
+	require.Equal(t, 1, n.jobCount)
+	require.Equal(t, 1, n.completedCount)
+}
+
 func TestEntryIsCertifiedOnlyOnceAThresholdHoldsItFinal(t *testing.T) {
 	n := newNetwork(t)
 	tickets := n.addBatch(10)

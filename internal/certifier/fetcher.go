@@ -27,6 +27,7 @@ type fetch struct {
 	answered []protocol.ValidatorIndex
 	// completedTick is that of the first completion since asked was empty, or 0.
 	completedTick int
+	isVerifying   bool // in a job
 	isListed      bool // in Certifier.fetches
 }
 
@@ -35,7 +36,7 @@ type askedAggregator struct {
 	// missingCount is the number of members that a full answer needs beyond those in received.
 	missingCount int
 	received     positionSet
-	unverified   tally
+	unverified   statementSet
 }
 
 func (f *fetch) findAsked(validator protocol.ValidatorIndex) int {
@@ -60,15 +61,6 @@ func (f *fetch) countSigner(source *askedAggregator, position uint8) {
 	}
 }
 
-// isUseful reports whether a statement is a member's first, or covers an awaited entry that its present one excludes.
-// The number of exclusions cannot decide, because a faulty member can give each aggregator another statement.
-func (f *fetch) isUseful(position uint8, excluded []uint16) bool {
-	offset := f.findStatement(position)
-	return offset < 0 || slices.ContainsFunc(f.awaited, func(index uint16) bool {
-		return batchcert.IsExcluded(f.statements[offset].excluded, index) && !batchcert.IsExcluded(excluded, index)
-	})
-}
-
 func (c *Certifier) listFetch(listed *fetch) {
 	if !listed.isListed {
 		listed.isListed, c.fetches = true, append(c.fetches, listed)
@@ -78,21 +70,37 @@ func (c *Certifier) listFetch(listed *fetch) {
 // SendRequests sends the requests that Ticket.Await has queued.
 func (c *Certifier) SendRequests() {
 	for _, current := range c.fetches {
-		switch isCovered := func(index uint16) bool { return current.countSigners(index) >= c.rule.Threshold }; {
-		case current.isRetryDue:
-			current.isRetryDue, current.unsent = false, nil
-			// The aggregators that were asked repair a loss, and others replace faulty ones.
-			c.verifyAllAnswers(current, 0)
-			c.addAggregators(current)
-			c.sendRequest(current, current.awaited)
-		case len(current.unsent) > 0:
-			if current.unsent = slices.DeleteFunc(current.unsent, isCovered); len(current.asked) == 0 && len(current.unsent) > 0 {
-				c.addAggregators(current)
-			}
-			c.sendRequest(current, current.unsent)
-			current.unsent = nil
-		}
+		c.sendDueRequest(current)
 	}
+}
+
+// sendDueRequest waits for any verification, which can make a request unnecessary.
+func (c *Certifier) sendDueRequest(current *fetch) {
+	switch {
+	case current.isVerifying:
+	case current.isRetryDue:
+		if !c.startVerification(current, 0) {
+			c.retryRequest(current)
+		}
+	case len(current.unsent) > 0:
+		if current.unsent = c.removeCovered(current, current.unsent); len(current.asked) == 0 && len(current.unsent) > 0 {
+			c.addAggregators(current)
+		}
+		c.sendRequest(current, current.unsent)
+		current.unsent = nil
+	}
+}
+
+// retryRequest asks the same aggregators again, which repairs a loss, and others that replace faulty ones.
+func (c *Certifier) retryRequest(current *fetch) {
+	if current.isRetryDue, current.unsent = false, nil; len(current.awaited) > 0 {
+		c.addAggregators(current)
+		c.sendRequest(current, current.awaited)
+	}
+}
+
+func (c *Certifier) removeCovered(current *fetch, indexes []uint16) []uint16 {
+	return slices.DeleteFunc(indexes, func(index uint16) bool { return current.countSigners(index) >= c.rule.Threshold })
 }
 
 // Tick ends each round of a gateway. It sends the queued requests, and ranks the aggregators of completed ones.
@@ -137,74 +145,4 @@ func (c *Certifier) sendRequest(current *fetch, indexes []uint16) {
 		}
 		c.config.Actions.Send(sent.appendEncoding(encodePrefix(wire.KindBatchCertificateRequest, current.batch.lane.lane, &current.batch.subject)), recipients...)
 	}
-}
-
-// handleAnswer stores the signatures of an aggregator that was asked, while an entry needs more.
-func (c *Certifier) handleAnswer(from protocol.ValidatorIndex, state *laneState, subject batchcert.Subject, groups []batchcert.Group) (hasCompleted bool) {
-	offset := slices.IndexFunc(c.fetches, func(current *fetch) bool {
-		return current.batch.lane == state && current.batch.subject == subject && current.findAsked(from) >= 0
-	})
-	if offset < 0 {
-		return false
-	}
-	current := c.fetches[offset]
-	source := &current.asked[current.findAsked(from)]
-	for _, group := range groups {
-		digest := subject.ComputeDigest(c.config.Members.NetworkID, group.Excluded)
-		for _, signature := range group.Signatures {
-			if current.countSigner(source, signature.Position); len(current.awaited) > 0 {
-				source.unverified.addStatement(signedStatement{Signature: signature, excluded: group.Excluded, digest: digest})
-			}
-		}
-	}
-	awaitedCount := len(current.awaited)
-	c.verifyAllAnswers(current, c.rule.Threshold)
-	if hasCompleted = len(current.awaited) < awaitedCount; hasCompleted && current.completedTick == 0 {
-		current.completedTick = c.tickCount
-	}
-	return hasCompleted
-}
-
-// verifyAllAnswers does nothing until it can give minCount statements, because a group of signatures has a high fixed cost.
-func (c *Certifier) verifyAllAnswers(current *fetch, minCount int) {
-	for c.verifyAnswers(current, minCount) {
-		current.awaited = slices.DeleteFunc(current.awaited, func(index uint16) bool { return current.countSigners(index) >= c.rule.Threshold })
-	}
-}
-
-// verifyAnswers verifies one useful statement of each member. It reports whether it has stored statements or found a forger.
-func (c *Certifier) verifyAnswers(current *fetch, minCount int) (hasChanged bool) {
-	var isChosen positionSet
-	chosen, signatures := make([][]signedStatement, len(current.asked)), make([]protocol.SignedDigest, 0, c.rule.Size)
-	ends := make([]int, len(current.asked))
-	for offset := range current.asked {
-		source := &current.asked[offset]
-		source.unverified.removeStatements(func(statement *signedStatement) bool {
-			return len(current.awaited) == 0 || c.hasForged[source.validator] || !current.isUseful(statement.Position, statement.excluded)
-		})
-		for _, statement := range source.unverified.statements {
-			if !isChosen.hasPosition(statement.Position) {
-				isChosen.addPosition(statement.Position)
-				chosen[offset], signatures = append(chosen[offset], statement), append(signatures, statement.getSignedDigest(current.batch.lane.committee))
-			}
-		}
-		ends[offset] = len(signatures)
-	}
-	if len(signatures) == 0 || len(current.statements)+len(signatures) < minCount {
-		return false
-	}
-	areAllValid := protocol.VerifyStrictly(c.config.Keyring, signatures...)
-	for offset, statements := range chosen {
-		if len(statements) > 0 && !areAllValid && !protocol.VerifyStrictly(c.config.Keyring, signatures[ends[offset]-len(statements):ends[offset]]...) {
-			c.hasForged[current.asked[offset].validator] = true
-			continue
-		}
-		var isStored positionSet
-		for _, statement := range statements {
-			current.addStatement(statement)
-			isStored.addPosition(statement.Position)
-		}
-		current.asked[offset].unverified.removeStatements(func(statement *signedStatement) bool { return isStored.hasPosition(statement.Position) })
-	}
-	return true
 }

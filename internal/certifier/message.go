@@ -2,6 +2,7 @@ package certifier
 
 import (
 	"math"
+	"math/bits"
 
 	"voltra.dev/voltra/internal/batchcert"
 	"voltra.dev/voltra/internal/params"
@@ -17,6 +18,13 @@ type positionSet [params.MaxCommitteeSize / 8]byte
 func (s *positionSet) addPosition(position uint8) { s[position/8] |= 1 << (position % 8) }
 
 func (s *positionSet) hasPosition(position uint8) bool { return s[position/8]>>(position%8)&1 == 1 }
+
+func (s *positionSet) countPositions() (count int) {
+	for _, octet := range s {
+		count += bits.OnesCount8(octet)
+	}
+	return count
+}
 
 // encodePrefix returns the start of each message of this package.
 func encodePrefix(kind wire.Kind, laneIndex uint8, subject *batchcert.Subject) []byte {

@@ -39,6 +39,8 @@ type network struct {
 	actions    []protocol.Actions
 	order      *failover.Order
 	batchCount int
+	// completedCount counts the calls of Config.OnCompleted, and jobCount the jobs.
+	completedCount, jobCount int
 	// isFinal and editMessage are for tests to replace. A nil payload is lost.
 	isFinal     func(validator int, id payment.ID) bool
 	editMessage func(from, to protocol.ValidatorIndex, payload []byte) []byte
@@ -61,7 +63,8 @@ func newNetwork(t *testing.T) *network {
 	for index := range testValidatorCount {
 		n.certifiers = append(n.certifiers, New(Config{
 			Members: n.members, Self: uint16(index), Keyring: keyringtest.PlainKeyring(index), Actions: &n.actions[index], MaxMessageBytes: testMessageBytes,
-			IsFinal: func(_ uint64, entry *lane.Payment) bool { return n.isFinal(index, entry.ID) },
+			IsFinal:     func(_ uint64, entry *lane.Payment) bool { return n.isFinal(index, entry.ID) },
+			OnCompleted: func(time.Time) { n.completedCount++ },
 		}, 0))
 	}
 	n.applyCheckpoint()
@@ -110,6 +113,10 @@ func (n *network) deliverMessages() {
 		for from := range protocol.ValidatorIndex(testValidatorCount) {
 			actions := n.actions[from]
 			n.actions[from] = protocol.Actions{}
+			for _, job := range actions.Jobs {
+				hasMessages, n.jobCount = true, n.jobCount+1
+				job.Run()(n.now)
+			}
 			for _, message := range actions.Messages {
 				require.NotEqual(n.t, wire.KindBatchStatement, wire.Kind(message.Payload[0]), "a statement must wait for the log")
 			}

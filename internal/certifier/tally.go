@@ -8,26 +8,64 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 )
 
+// claim is what the signers of one group state about a batch.
+type claim struct {
+	excluded []uint16
+	digest   protocol.Hash
+}
+
 // signedStatement is one member's statement about a batch.
 type signedStatement struct {
+	*claim
 	batchcert.Signature
-	excluded   []uint16
-	digest     protocol.Hash
 	isVerified bool
 }
 
-// tally holds one statement of each member about one batch. The zero value is ready.
-type tally struct {
+// statementSet holds one statement of each member about one batch. The zero value is ready.
+type statementSet struct {
 	// statements is in the order in which the members first signed.
 	statements []signedStatement
 	// ends is by position: 0, or 1 plus the offset of the member's statement.
 	ends [params.MaxCommitteeSize]uint8
-	// excludedCounts is by the index of an entry.
-	excludedCounts map[uint16]int
 }
 
 // findStatement returns the offset of a member's statement, or -1.
-func (t *tally) findStatement(position uint8) int { return int(t.ends[position]) - 1 }
+func (s *statementSet) findStatement(position uint8) int { return int(s.ends[position]) - 1 }
+
+// reserveStatements makes room for count statements in all.
+func (s *statementSet) reserveStatements(count int) {
+	s.statements = slices.Grow(s.statements, max(count-len(s.statements), 0))
+}
+
+// addStatement replaces any earlier statement of the same member.
+func (s *statementSet) addStatement(added signedStatement) {
+	if offset := s.findStatement(added.Position); offset >= 0 {
+		s.statements[offset] = added
+	} else {
+		s.statements = append(s.statements, added)
+		s.ends[added.Position] = uint8(len(s.statements))
+	}
+}
+
+func (s *statementSet) removeStatements(isRemoved func(*signedStatement) bool) {
+	kept := s.statements[:0]
+	for offset := range s.statements {
+		if statement := &s.statements[offset]; isRemoved(statement) {
+			s.ends[statement.Position] = 0
+		} else {
+			kept = append(kept, *statement)
+			s.ends[statement.Position] = uint8(len(kept))
+		}
+	}
+	s.statements = kept
+}
+
+// tally is a statementSet that counts the signers of each entry.
+type tally struct {
+	statementSet
+	// excludedCounts is by the index of an entry.
+	excludedCounts map[uint16]int
+}
 
 // isNewer reports whether a statement would replace the member's present one. An honest member's exclusions only shrink.
 func (t *tally) isNewer(position uint8, excluded []uint16) bool {
@@ -35,30 +73,29 @@ func (t *tally) isNewer(position uint8, excluded []uint16) bool {
 	return offset < 0 || len(excluded) < len(t.statements[offset].excluded)
 }
 
-// addStatement replaces any earlier statement of the same member.
-func (t *tally) addStatement(added signedStatement) {
-	if offset := t.findStatement(added.Position); offset >= 0 {
-		t.countExclusions(t.statements[offset].excluded, -1)
-		t.statements[offset] = added
-	} else {
-		t.statements = append(t.statements, added)
-		t.ends[added.Position] = uint8(len(t.statements))
+// addStatements takes the statements of distinct members, and replaces their earlier ones.
+func (t *tally) addStatements(added ...signedStatement) {
+	runLength := 0
+	for index, statement := range added {
+		if offset := t.findStatement(statement.Position); offset >= 0 {
+			t.countExclusions(t.statements[offset].excluded, -1)
+		}
+		t.addStatement(statement)
+		if runLength++; index+1 == len(added) || added[index+1].claim != statement.claim {
+			t.countExclusions(statement.excluded, runLength)
+			runLength = 0
+		}
 	}
-	t.countExclusions(added.excluded, 1)
 }
 
 func (t *tally) removeStatements(isRemoved func(*signedStatement) bool) {
-	kept := t.statements[:0]
-	for offset := range t.statements {
-		if statement := &t.statements[offset]; isRemoved(statement) {
-			t.ends[statement.Position] = 0
-			t.countExclusions(statement.excluded, -1)
-		} else {
-			kept = append(kept, *statement)
-			t.ends[statement.Position] = uint8(len(kept))
+	t.statementSet.removeStatements(func(statement *signedStatement) bool {
+		if !isRemoved(statement) {
+			return false
 		}
-	}
-	t.statements = kept
+		t.countExclusions(statement.excluded, -1)
+		return true
+	})
 }
 
 func (t *tally) countExclusions(excluded []uint16, change int) {
@@ -95,6 +132,9 @@ func (t *tally) listGroups(selected *positionSet) (groups []batchcert.Group) {
 		groupIndex := slices.IndexFunc(groups, func(group batchcert.Group) bool { return slices.Equal(group.Excluded, statement.excluded) })
 		if groupIndex < 0 {
 			groupIndex, groups = len(groups), append(groups, batchcert.Group{Excluded: statement.excluded})
+			if groupIndex == 0 { // It usually gets nearly all signatures.
+				groups[0].Signatures = make([]batchcert.Signature, 0, selected.countPositions())
+			}
 		}
 		groups[groupIndex].Signatures = append(groups[groupIndex].Signatures, statement.Signature)
 	}

@@ -83,28 +83,31 @@ func (t *Ticket) Await(hasOutcome bool) (isExpected bool) {
 }
 
 // CanServe reports whether terminal would accept the seed of the certificate.
-func (t *Ticket) CanServe(terminal Terminal) bool { return t.selectVotes(terminal) != nil }
+func (t *Ticket) CanServe(terminal Terminal) bool { return t.selectVoters(terminal) != nil }
 
-// selectVotes returns the fewest commit votes that prove the seed to terminal, or nil.
-func (t *Ticket) selectVotes(terminal Terminal) []batchcert.Vote {
+// selectVoters returns the shortest prefix of the terminal's attestors whose commit votes prove the seed, or nil.
+func (t *Ticket) selectVoters(terminal Terminal) []protocol.ValidatorIndex {
 	source, thresholds := t.batch.lane.seed, t.certifier.thresholds
 	if terminal.Clock.Sub(source.time).Abs() > batchcert.SeedLifetime/2 || t.Entry.Epoch <= t.certifier.endedEpoch {
 		return nil
 	}
-	votes, hasVoted := make([]batchcert.Vote, 0, len(terminal.Attestors)), make([]bool, len(terminal.Attestors))
+	hasVoted := make([]bool, len(terminal.Attestors))
 	for rank, attestor := range terminal.Attestors {
-		var offset int
-		if offset, hasVoted[rank] = slices.BinarySearch(source.certificate.Signers, attestor); hasVoted[rank] {
-			votes = append(votes, batchcert.Vote{Validator: attestor, Signature: source.certificate.Signatures[offset]})
-		}
+		hasVoted[rank] = int(attestor) < len(source.hasVoted) && source.hasVoted[attestor]
 	}
 	prefixLength := sort.Search(len(hasVoted)+1, func(length int) bool { return params.MeetsAttestationThreshold(thresholds, hasVoted[:length]) })
 	if prefixLength > len(hasVoted) {
 		return nil
 	}
-	for _, isOmitted := range hasVoted[prefixLength:] {
-		if isOmitted {
-			votes = votes[:len(votes)-1]
+	return terminal.Attestors[:prefixLength]
+}
+
+// listVotes returns the commit votes of those of validators that have signed the seed.
+func (s *seed) listVotes(validators []protocol.ValidatorIndex) []batchcert.Vote {
+	votes := make([]batchcert.Vote, 0, len(validators))
+	for _, validator := range validators {
+		if offset, hasVoted := slices.BinarySearch(s.certificate.Signers, validator); hasVoted {
+			votes = append(votes, batchcert.Vote{Validator: validator, Signature: s.certificate.Signatures[offset]})
 		}
 	}
 	return votes
@@ -115,13 +118,14 @@ func (t *Ticket) BuildCertificate(terminal Terminal) []byte {
 	if !t.IsComplete() {
 		return nil
 	}
+	voters := t.selectVoters(terminal)
+	if voters == nil {
+		return nil
+	}
 	batch, source, index := t.batch, t.batch.lane.seed, uint16(t.Entry.Index)
 	certificate := batchcert.Certificate{
 		Lane: batch.lane.lane, LeafCount: batch.subject.LeafCount, LeafIndex: index, Path: batch.tree.GetPath(t.Entry.Index),
-		Header: source.header, View: source.certificate.View, Seed: source.certificate.ProposalHash, Votes: t.selectVotes(terminal),
-	}
-	if certificate.Votes == nil {
-		return nil
+		Header: source.header, View: source.certificate.View, Seed: source.certificate.ProposalHash, Votes: source.listVotes(voters),
 	}
 	var selected positionSet
 	batch.fetch.selectSigners(&selected, index, t.certifier.rule.Threshold)

@@ -31,6 +31,7 @@ const (
 	JobAgreement                  // reports, proposals, votes and certificates
 	JobCheckpoint                 // execution of checkpoints, and other writes to the store; it has a lower processor priority
 	JobService                    // reads on behalf of peers and terminals
+	JobProof                      // verification of the batch certificates for terminals
 	JobClassCount
 )
 

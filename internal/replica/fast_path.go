@@ -72,6 +72,14 @@ func (s outcomeSigners) WatchArrivedEntries(now time.Time) {
 	s.replica.attestor.WatchArrivedEntries(now)
 }
 
+// answerCertified sends the replies that a batch certificate has completed, without waiting for a round.
+func (r *Replica) answerCertified(now time.Time) {
+	if r.conflict == nil && !r.hasEnded {
+		r.fastPath.LogDecisions()
+		r.gateway.AnswerSettled(now)
+	}
+}
+
 func (r *Replica) getClosingEpoch() *fastpath.Epoch { return r.fastPath.GetEpochs()[0] }
 
 func (r *Replica) getOpenEpoch() *fastpath.Epoch { return r.fastPath.GetEpochs()[1] }

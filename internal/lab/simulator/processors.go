@@ -81,7 +81,7 @@ const (
 	threadCount = firstWorkerThread + int(protocol.JobClassCount)
 )
 
-var threadNames = [threadCount]string{"loop", "transport", "api", "verify", "pack", "agreement", "checkpoint", "service"}
+var threadNames = [threadCount]string{"loop", "transport", "api", "verify", "pack", "agreement", "checkpoint", "service", "proof"}
 
 func (v *validator) createThreads() {
 	for index := range v.threads {
