@@ -75,6 +75,9 @@ func (t *pageTree) updateLevels(firstLevel int, indexes []uint32, patch func(ind
 
 // hashPages writes the hashes of the given pages of one level to their slots in the next level.
 func (t *pageTree) hashPages(hasher *sha256batch.Hasher, level int, indexes []uint32, patch func(index uint32, content *page)) {
+	if t.undo != nil {
+		t.undo.levels[level+1] = slices.Grow(t.undo.levels[level+1], len(indexes))
+	}
 	for len(indexes) > 0 {
 		group := indexes[:min(len(indexes), sha256batch.LaneCount)]
 		indexes = indexes[len(group):]

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/admission"
@@ -25,6 +24,9 @@ const (
 	maxIterationQueries     = 64
 	completionQueueLength   = 64
 )
+
+// maxOutputDelay is the time after which an iteration passes on its output, although more input is ready.
+const maxOutputDelay = 2 * time.Millisecond
 
 // errNeedsSnapshot ends an event loop whose replica can catch up only by state sync.
 var errNeedsSnapshot = errors.New("the replica needs a snapshot")
@@ -52,22 +54,14 @@ type loopInput struct {
 	queries     <-chan api.AccountQuery
 }
 
-// heldOutput must not leave the process before the log is durable up to position (R4).
-type heldOutput struct {
-	position  uint64
-	messages  []protocol.Message
-	replies   []gateway.Reply
-	finalized []finality.Finalized
-	accounts  []accountAnswer
-	status    *statusTimes // nil unless messages hold a status
-}
-
 // eventLoop is the only goroutine that calls a Machine. Each iteration has these stages:
 //
 //  1. Wait for any input or the next tick.
 //  2. Feed all ready input to the Machine: completions, messages, the tick, and last the API's work.
 //  3. Take the output once, so that the transport can coalesce it, and queue its records and jobs.
 //  4. Release the output whose records are durable.
+//
+// A backlog makes stage 2 long, so stages 3 and 4 also run within it, every maxOutputDelay.
 type eventLoop struct {
 	loopInput
 	host    loopHost
@@ -85,11 +79,13 @@ type eventLoop struct {
 	timer    *time.Timer // expires at nextTick
 	nextTick time.Time
 	// trigger is the arrival of the latest datagrams or the scheduled time of the latest tick, whichever was handled last.
-	trigger    time.Time
-	scheduling schedulingMeter
-	isReady    bool
-	loopback   [][]byte // messages to self, for the next iteration
-	accounts   []accountAnswer
+	trigger time.Time
+	// outputDueAt is maxOutputDelay after the latest wait or flushOutput.
+	outputDueAt time.Time
+	scheduling  schedulingMeter
+	isReady     bool
+	loopback    [][]byte // messages to self, for the next iteration
+	accounts    []accountAnswer
 	// waitingQueries are for accounts that are not current yet.
 	waitingQueries []api.AccountQuery
 	held           []heldOutput // ascending position
@@ -126,32 +122,42 @@ func (l *eventLoop) run(ctx context.Context) (err error) {
 			return err
 		}
 		l.handleSuspend()
-		l.drainInput()
-		if err := l.dispatchOutput(); err != nil {
+		if err := l.drainInput(); err != nil {
 			return err
 		}
-		if err := l.releaseDurableOutput(); err != nil {
+		if err := l.flushOutput(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// waitForInput blocks until an input is ready, and handles it.
 func (l *eventLoop) waitForInput(ctx context.Context) {
 	select {
 	case batch := <-l.received:
-		l.handleBatch(batch)
+		l.handleBatch(l.startIteration(), batch)
 	case complete := <-l.completions:
-		complete(time.Now())
+		complete(l.startIteration())
 	case submission := <-l.submissions:
-		l.handleSubmission(time.Now(), submission)
+		l.handleSubmission(l.startIteration(), submission)
 	case query := <-l.queries:
+		l.startIteration()
 		l.handleQuery(query)
 	case <-l.wal.progress:
+		l.startIteration()
 	case <-l.timer.C:
+		l.startIteration()
 		l.nextTick = time.Time{}
 	case <-ctx.Done():
 	}
+}
+
+// startIteration returns the current time.
+func (l *eventLoop) startIteration() time.Time {
+	now := time.Now()
+	l.outputDueAt = now.Add(maxOutputDelay)
+	return now
 }
 
 func (l *eventLoop) handleSuspend() {
@@ -161,14 +167,18 @@ func (l *eventLoop) handleSuspend() {
 	}
 }
 
-func (l *eventLoop) drainInput() {
-	drainChannel(l.completions, completionQueueLength, func(complete protocol.Completion) { complete(time.Now()) })
+func (l *eventLoop) drainInput() error {
+	if err := drainAndFlush(l, l.completions, completionQueueLength, func(now time.Time, complete protocol.Completion) { complete(now) }); err != nil {
+		return err
+	}
 	for _, payload := range l.loopback {
 		l.machine.HandleMessage(time.Now(), l.self, payload)
 	}
 	clear(l.loopback)
 	l.loopback = l.loopback[:0]
-	drainChannel(l.received, maxIterationBatches, l.handleBatch)
+	if err := drainAndFlush(l, l.received, maxIterationBatches, l.handleBatch); err != nil {
+		return err
+	}
 
 	now := time.Now()
 	if !now.Before(l.nextTick) {
@@ -183,6 +193,20 @@ func (l *eventLoop) drainInput() {
 	drainChannel(l.submissions, maxIterationSubmissions, func(submission gateway.Submission) { l.handleSubmission(now, submission) })
 	drainChannel(l.queries, maxIterationQueries, l.handleQuery)
 	l.scheduling.recordIteration(now, len(l.received) >= maxIterationBatches || len(l.submissions) >= maxIterationSubmissions)
+	return nil
+}
+
+// drainAndFlush is drainChannel for values that can each take milliseconds. It passes on overdue output before each.
+func drainAndFlush[T any](l *eventLoop, channel <-chan T, limit int, handle func(time.Time, T)) error {
+	for ; limit > 0 && len(channel) > 0; limit-- {
+		if time.Now().After(l.outputDueAt) {
+			if err := l.flushOutput(); err != nil {
+				return err
+			}
+		}
+		drainChannel(channel, 1, func(value T) { handle(time.Now(), value) })
+	}
+	return nil
 }
 
 func (l *eventLoop) handleSubmission(now time.Time, submission gateway.Submission) {
@@ -207,8 +231,7 @@ func drainChannel[T any](channel <-chan T, limit int, handle func(T)) {
 	}
 }
 
-func (l *eventLoop) handleBatch(batch []transport.Received) {
-	now := time.Now()
+func (l *eventLoop) handleBatch(now time.Time, batch []transport.Received) {
 	for _, received := range batch {
 		if l.host.routeMessage(now, received) {
 			l.machine.HandleMessage(now, received.From, received.Payload)
@@ -217,112 +240,5 @@ func (l *eventLoop) handleBatch(batch []transport.Received) {
 	if l.trigger = now; batch[0].ArrivalNanos != 0 {
 		l.trigger = time.Unix(0, batch[0].ArrivalNanos)
 		l.delays.receive.Observe(time.Since(l.trigger).Seconds())
-	}
-}
-
-// dispatchOutput makes no other call into the Machine, because that would invalidate the output.
-func (l *eventLoop) dispatchOutput() error {
-	output := l.machine.TakeOutput()
-	if output.Fatal != nil {
-		return output.Fatal
-	}
-	if !output.NextTick.IsZero() {
-		l.scheduleTick(output.NextTick)
-	}
-	rejections, replies := splitRejections(output.Replies)
-	if len(rejections) > 0 {
-		l.host.publishOutcomes(rejections, nil)
-	}
-	if l.wal.hasRegister() {
-		holdAnswers(&output.Actions)
-	}
-	needsSync := len(output.SyncedMessages)+len(replies)+len(output.Finalized)+len(l.accounts) > 0
-	position := l.wal.appendRecords(output.Records, needsSync)
-	if needsSync {
-		l.held = append(l.held, heldOutput{
-			position:  position,
-			messages:  slices.Clone(output.SyncedMessages),
-			replies:   replies,
-			finalized: slices.Clone(output.Finalized),
-			accounts:  l.accounts,
-			status:    l.delays.recordOutput(l.trigger, output.SyncedMessages),
-		})
-		l.accounts = nil
-	}
-	l.sendMessages(output.Messages)
-	l.host.publishBatches(output.Batches)
-	if applied := output.Applied; len(applied) > 0 {
-		l.wal.dropRecordsThrough(applied[len(applied)-1].Header.Number)
-		l.host.handleApplied(time.Now(), slices.Clone(applied))
-	}
-	if output.NeedsSnapshot {
-		return errNeedsSnapshot
-	}
-	for _, job := range output.Jobs {
-		job = l.delays.trackJob(job)
-		l.workers[job.Class].addTask(func() { l.runJob(job) })
-	}
-	return nil
-}
-
-// splitRejections copies the replies. Those for status 429 and 503 reveal no state, so R4 does not delay them.
-func splitRejections(replies []gateway.Reply) (rejections, others []gateway.Reply) {
-	for _, reply := range replies {
-		if reply.Decline == gateway.DeclineOverloaded || reply.Decline == gateway.DeclineNotReady {
-			rejections = append(rejections, reply)
-		} else {
-			others = append(others, reply)
-		}
-	}
-	return rejections, others
-}
-
-// runJob runs on a worker.
-func (l *eventLoop) runJob(job protocol.Job) {
-	if complete := job.Run(); complete != nil {
-		select {
-		case l.completions <- complete:
-		case <-l.stopping:
-		}
-	}
-}
-
-// releaseDurableOutput enforces R4 and R19: it is the only path for statuses, votes, outcomes and balances.
-func (l *eventLoop) releaseDurableOutput() error {
-	durablePosition, err := l.wal.getDurablePosition()
-	if err != nil {
-		return err
-	}
-	releasedCount := 0
-	for _, held := range l.held {
-		if held.position > durablePosition {
-			break
-		}
-		releasedCount++
-		if held.status != nil {
-			l.delays.recordRelease(held.status)
-		}
-		l.sendMessages(held.messages)
-		if len(held.replies)+len(held.finalized) > 0 {
-			l.host.publishOutcomes(held.replies, held.finalized)
-		}
-		for _, answer := range held.accounts {
-			answer.result <- answer.account
-		}
-	}
-	l.held = slices.Delete(l.held, 0, releasedCount)
-	return nil
-}
-
-// sendMessages passes messages to the transport, which skips self, and loops those to self back.
-func (l *eventLoop) sendMessages(messages []protocol.Message) {
-	if len(messages) == 0 {
-		return
-	}
-	l.host.sendMessages(messages)
-	for _, message := range messages {
-		if slices.Contains(message.To, l.self) {
-			l.loopback = append(l.loopback, message.Payload)
-		}
 	}
 }

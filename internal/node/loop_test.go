@@ -276,6 +276,28 @@ func TestMessagesComeBeforeSubmissions(t *testing.T) {
 	})
 }
 
+func TestBacklogOfMessagesDelaysNoVote(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchDuration = 2 * maxOutputDelay
+		f := startLoopFixture(t)
+		f.runScript(func(output *replica.Output) {
+			castVote("vote")(output)
+			for range 2 {
+				f.runScript(func(*replica.Output) { time.Sleep(batchDuration) })
+			}
+			f.received <- []transport.Received{{From: peerIndex, Payload: []byte("last")}}
+			time.Sleep(batchDuration)
+		})
+		time.Sleep(batchDuration * 3 / 2)
+		f.expectEvents()
+		f.syncResults <- nil
+		time.Sleep(batchDuration)
+		f.expectEvents("send vote")
+		time.Sleep(batchDuration)
+		f.expectEvents("receive last")
+	})
+}
+
 func TestLoopEndsOnFatalErrorOrSnapshotNeed(t *testing.T) {
 	failure := errors.New("root mismatch")
 	for expected, script := range map[error]func(*replica.Output){

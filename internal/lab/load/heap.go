@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"voltra.dev/voltra/internal/lab/hugeheap"
+	"voltra.dev/voltra/internal/hugeheap"
 	"voltra.dev/voltra/internal/lab/workload"
 )
 

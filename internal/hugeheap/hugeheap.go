@@ -1,5 +1,6 @@
 // Package hugeheap grows the Go heap in huge pages before a run. Otherwise page faults and address translation cost
-// the simulator much of its time (journal/simulator.md), and stall the load generator (journal/load-generator.md).
+// the simulator much of its time (journal/simulator.md), and stall the load generator (journal/load-generator.md)
+// and the validators (journal/event-loop-costs.md).
 package hugeheap
 
 import (
