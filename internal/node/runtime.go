@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"voltra.dev/voltra/internal/api"
+	"voltra.dev/voltra/internal/hugeheap"
 )
 
 const (
@@ -17,22 +18,37 @@ const (
 	// A busy validator has more to scan, and gets extraHeadroomFactor times that as well, up to maxExtraHeadroomBytes.
 	extraHeadroomFactor   = 3
 	maxExtraHeadroomBytes = 192 << 20
+
+	// Above maxSharedHostValidators, which no single machine can run, the heap is resident with residentHeapBytes from the start.
+	// That holds 15,000 payments/s in a congestion, whose page faults would otherwise deepen it; see journal/event-loop-costs.md.
+	maxSharedHostValidators = 256
+	residentHeapBytes       = 512 << 20
+	// runtimeMinHeapBytes is the least live size to which the runtime applies GOGC.
+	runtimeMinHeapBytes = 4 << 20
 )
 
-var startGCTuning = sync.OnceFunc(tuneGC)
+var startGCTuning sync.Once
 
 // runningServer is the API of this process, or nil.
 var runningServer atomic.Pointer[api.Server]
 
 // tuneCollector sets the garbage collector's target for the whole process, unless the environment variable GOGC does.
-func tuneCollector() {
-	if os.Getenv("GOGC") == "" {
-		startGCTuning()
+func tuneCollector(validatorCount int) {
+	if os.Getenv("GOGC") != "" {
+		return
 	}
+	startGCTuning.Do(func() {
+		var minHeapBytes int
+		if validatorCount > maxSharedHostValidators {
+			minHeapBytes = residentHeapBytes
+		}
+		hugeheap.CommitPages(minHeapBytes)
+		tuneGC(uint64(minHeapBytes))
+	})
 }
 
 // tuneGC sets the collector's target from the result of the last cycle, and runs again after the next.
-func tuneGC() {
+func tuneGC(minHeapBytes uint64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
 	// An open request has about as much heap as stack. The server counts none if one client may have all its capacity.
@@ -41,10 +57,11 @@ func tuneGC() {
 		clientBytes = max(clientBytes, uint64(server.GetClientMemoryBytes()))
 	}
 	// The runtime applies the percentage to the stacks too.
-	debug.SetGCPercent(computeGCPercent(samples[0].Value.Uint64()+samples[2].Value.Uint64(), samples[1].Value.Uint64(), clientBytes))
+	liveBytes := samples[0].Value.Uint64() + samples[2].Value.Uint64()
+	debug.SetGCPercent(max(computeGCPercent(liveBytes, samples[1].Value.Uint64(), clientBytes), computeFillPercent(liveBytes, minHeapBytes)))
 	// The sentinel holds a pointer, which keeps the runtime from allocating it together with live objects.
 	// A cleanup would not do: it is queued on one processor, and stays there if threadPolicy then removes that processor.
-	runtime.SetFinalizer(new(*byte), func(**byte) { tuneGC() })
+	runtime.SetFinalizer(new(*byte), func(**byte) { tuneGC(minHeapBytes) })
 }
 
 // computeGCPercent returns the GOGC value at which the heap grows by baseHeadroomBytes, scannableBytes
@@ -54,4 +71,9 @@ func tuneGC() {
 func computeGCPercent(liveBytes, scannableBytes, clientBytes uint64) int {
 	headroomBytes := baseHeadroomBytes + scannableBytes + min(extraHeadroomFactor*scannableBytes, maxExtraHeadroomBytes-min(clientBytes, maxExtraHeadroomBytes))
 	return int(min(max(100*headroomBytes/max(liveBytes, 1), 1), maxGCPercent))
+}
+
+// computeFillPercent returns the GOGC value at which the heap grows to heapBytes between cycles. The runtime keeps that much resident.
+func computeFillPercent(liveBytes, heapBytes uint64) int {
+	return int(100 * (heapBytes - min(liveBytes, heapBytes)) / max(liveBytes, runtimeMinHeapBytes))
 }

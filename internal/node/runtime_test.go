@@ -25,3 +25,14 @@ func TestMemoryOfClientsGetsNoExtraGCHeadroom(t *testing.T) {
 		t.Errorf("256 MiB of held requests get a headroom of %d MiB", headroomBytes>>20)
 	}
 }
+
+func TestSmallHeapFillsTheResidentSizeAndALargeOneGetsNoMore(t *testing.T) {
+	for _, liveBytes := range []uint64{runtimeMinHeapBytes, 30 << 20, 300 << 20} {
+		if goalBytes := liveBytes + liveBytes*uint64(computeFillPercent(liveBytes, residentHeapBytes))/100; goalBytes > residentHeapBytes || goalBytes < residentHeapBytes/100*99 {
+			t.Errorf("a live heap of %d MiB gets a goal of %d MiB", liveBytes>>20, goalBytes>>20)
+		}
+	}
+	if percent := computeFillPercent(2*residentHeapBytes, residentHeapBytes); percent != 0 {
+		t.Errorf("a heap above the resident size gets %d%%, expected 0", percent)
+	}
+}
