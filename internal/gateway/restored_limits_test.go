@@ -17,9 +17,9 @@ func TestLoadSheddingStartsAtTheDocumentedTime(t *testing.T) {
 	} {
 		f := newFixture(t)
 		f.submitBacklog(2 * minOverdueCount)
-		runFor(f, sheddingTime)
-		require.EqualValues(t, maxTrackedPayments, f.controller.Limit, "limit after %v", sheddingTime)
-		runFor(f, 4*validatortest.TickInterval)
+		runFor(f, sheddingTime+3*validatortest.TickInterval)
+		require.EqualValues(t, maxTrackedPayments, f.controller.Limit, "limit three ticks after %v", sheddingTime)
+		runFor(f, validatortest.TickInterval)
 		require.True(t, f.isNewPaymentDeclined(), "no decline four ticks after %v", sheddingTime)
 	}
 }

@@ -112,6 +112,19 @@ func TestInterceptedSubmissionsAreChargedToThePaymentQuota(t *testing.T) {
 	}
 }
 
+func TestMalformedRequestsDoNotStallTheirConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, start := newFixture(nil).servePipes(t, 100).connectFrameClient(1, 1<<16), time.Now()
+		for _, request := range [][2]string{{"GET", "/v1/accounts/100%"}, {"GET", ""}, {"GET", "livez"}, {"", "/"}, {"CONNECT", "/"}, {"OPTIONS", "*"}} {
+			for range 50 {
+				client.sendRequest(t, request[0], request[1])
+				require.Equal(t, "200", client.getStatus(client.sendRequest(t, "GET", "/livez")))
+			}
+			require.Zero(t, time.Since(start), request)
+		}
+	})
+}
+
 func TestEachEventReachesAnIdleClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(nil)

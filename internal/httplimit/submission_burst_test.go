@@ -56,10 +56,12 @@ func TestBurstBeyondTheMemoryForRequestsIsAnsweredIfTheClientReads(t *testing.T)
 func TestBurstBeyondTheMemoryForRequestsClosesAConnectionThatIsNotRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newSmallMemoryFixture()
-		go f.servePipes(t, 100).connectUnreadClient(1, 1<<16).writeRequests("POST", submitPath, h2server.MaxStreamCount)
-		time.Sleep(readTimeout / 2)
+		server := f.servePipes(t, 100)
+		go server.connectUnreadClient(1, 1<<16).writeRequests("POST", submitPath, h2server.MaxStreamCount)
+		time.Sleep(3 * abortTimeout)
+		require.LessOrEqual(t, f.paymentMemory.GetTotal(), testMemoryBytes/2, "the client's share")
 		require.Less(t, runtime.NumGoroutine(), testMemoryBytes/baseRequestBytes, "the rejections must not wait in handlers")
-		time.Sleep(readTimeout)
+		time.Sleep(readTimeout - 2*abortTimeout)
 		require.Zero(t, f.paymentMemory.GetTotal()+f.headerMemory.GetTotal()+f.GetClientMemoryBytes())
 	})
 }

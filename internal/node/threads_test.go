@@ -22,6 +22,15 @@ func TestThreadCountFollowsTheUsage(t *testing.T) {
 	require.Equal(t, 8, count)
 }
 
+func TestThreadCountStaysWithinTheCoresOfTheHost(t *testing.T) {
+	for maxCount := minDefaultProcs; maxCount <= maxDefaultProcs; maxCount++ {
+		policy := &threadPolicy{maxCount: maxCount, twoThreadCores: 1.1}
+		for _, cores := range []float64{1.2, 2, 2.1} {
+			require.Equal(t, maxCount, policy.chooseCount(cores), "at %g cores", cores)
+		}
+	}
+}
+
 func TestFixedThreadCountNeverChanges(t *testing.T) {
 	policy := &threadPolicy{setCount: func(count int) int { t.Errorf("the count is set to %d", count); return 0 }}
 	require.False(t, policy.recordUsage(0.01))

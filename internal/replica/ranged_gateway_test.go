@@ -238,17 +238,26 @@ func TestReplacedPurchaseHoldsNoCoin(t *testing.T) {
 	n.expectDebits(2, 110)
 }
 
+// An interim step seals a payment on its arrival, so there the exact one must not arrive later. Fixed rounds seal both together.
 func TestRangedPaymentLeavesAnExactOneItsCoin(t *testing.T) {
-	n := startTestNetwork(t, 5, 3)
-	n.fixRounds()
-	behindGap := n.signPurchase(100, func(fields *payment.Payment) { fields.MinSequence = 1 })
-	n.submitPayment(2, behindGap)
-	n.runFor(time.Second)
-	require.True(t, len(n.replies) == 1 && n.replies[0].IsBehindGap, "%+v", n.replies)
-	ranged, exact := n.signPurchase(10), n.signTransfer(1, 0, 0, 1)
-	n.submitPayment(0, ranged)
-	n.submitPayment(1, exact)
-	require.Equal(t, 3, n.countStatuses(rangedTimeout, ranged, exact, behindGap)[payment.StatusFinal])
+	for _, hasFixedRounds := range []bool{true, false} {
+		n := startTestNetwork(t, 5, 3)
+		if hasFixedRounds {
+			n.fixRounds()
+		}
+		behindGap := n.signPurchase(100, func(fields *payment.Payment) { fields.MinSequence = 1 })
+		n.submitPayment(2, behindGap)
+		n.runFor(time.Second)
+		require.True(t, len(n.replies) == 1 && n.replies[0].IsBehindGap, "%+v", n.replies)
+		ranged, exact := n.signPurchase(10), n.signTransfer(1, 0, 0, 1)
+		first, second := exact, ranged
+		if hasFixedRounds {
+			first, second = ranged, exact
+		}
+		n.submitPayment(0, first)
+		n.submitPayment(1, second)
+		require.Equal(t, 3, n.countStatuses(rangedTimeout, ranged, exact, behindGap)[payment.StatusFinal], "hasFixedRounds is %t", hasFixedRounds)
+	}
 }
 
 func TestRangedPaymentIsRefusedOnlyAfterItsLastEpoch(t *testing.T) {
