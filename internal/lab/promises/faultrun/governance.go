@@ -26,8 +26,8 @@ const boundaryTimeout = 2 * recoveryTimeout
 
 // boundary describes a scheduled change to the fault that runs at it.
 type boundary struct {
-	// number is the last checkpoint of the old configuration.
-	number uint64
+	// number is the last checkpoint of the old configuration, and configuration the number of the new one.
+	number, configuration uint64
 	// members are those of the new configuration. changing are those of only one of the two.
 	members, changing []int
 }
@@ -188,12 +188,12 @@ func (r *run) stopRetired() {
 func (r *run) completeChanges(fault boundaryFault) {
 	isLeaving := func(seat governance.Seat) bool { return seat.LeavingSince != 0 }
 	for r.ctx.Err() == nil && (len(r.snapshot.Candidates) > 0 || slices.ContainsFunc(r.snapshot.Seats, isLeaving)) {
-		r.passBoundary(fault)
+		r.passBoundary(r.waitForSchedule(), fault)
 	}
 }
 
-// passBoundary waits until a change is scheduled, runs fault at its boundary, and returns when the new members vote. Without a fault, the latency promise applies.
-func (r *run) passBoundary(fault boundaryFault) {
+// waitForSchedule waits until a change is scheduled.
+func (r *run) waitForSchedule() boundary {
 	number := r.snapshot.Current.Number
 	r.waitUntil("a change is scheduled", boundaryTimeout, func() bool {
 		if r.snapshot.Pending == nil {
@@ -202,7 +202,7 @@ func (r *run) passBoundary(fault boundaryFault) {
 		return r.snapshot.Pending != nil || r.snapshot.Current.Number > number
 	})
 	next := r.snapshot.GetConfiguration(math.MaxUint64)
-	change := boundary{number: max(next.FirstEpoch, 1) - 1}
+	change := boundary{number: max(next.FirstEpoch, 1) - 1, configuration: next.Number}
 	for _, validator := range next.Validators {
 		change.members = append(change.members, int(validator.PeerID))
 	}
@@ -212,6 +212,11 @@ func (r *run) passBoundary(fault boundaryFault) {
 		}
 	}
 	r.logStep("boundary %d changes %v, to %d validators", change.number, change.changing, len(change.members))
+	return change
+}
+
+// passBoundary runs fault at the boundary, and returns when the new members vote. Without a fault, the latency promise applies.
+func (r *run) passBoundary(change boundary, fault boundaryFault) {
 	if fault != nil {
 		r.waitForBoundaryPhase(change)
 		from, undo := r.recorder.GetElapsed()-inFlightTime, fault(r, change)
@@ -223,18 +228,18 @@ func (r *run) passBoundary(fault boundaryFault) {
 	}
 	r.waitForMember(change, change.number)
 	waiting := slices.Clone(change.members)
-	r.waitUntil(fmt.Sprintf("the members of configuration %d vote, or have left again", next.Number), recoveryTimeout, func() bool {
+	r.waitUntil(fmt.Sprintf("the members of configuration %d vote, or have left again", change.configuration), recoveryTimeout, func() bool {
 		waiting = slices.DeleteFunc(waiting, func(member int) bool {
 			status := r.fetchStatus(member)
 			return status.IsReady && status.State == replica.StateVoting.String() || status.ValidatorIndex < 0 && status.Checkpoint > change.number
 		})
 		return len(waiting) == 0
 	})
-	r.logStep("configuration %d; not voting: %v", next.Number, waiting)
+	r.logStep("configuration %d; not voting: %v", change.configuration, waiting)
 	r.members = change.members
 	r.recorder.SetGateways(r.members)
 	r.updateRivalReceiver()
-	for r.ctx.Err() == nil && r.snapshot.Current.Number < next.Number {
+	for r.ctx.Err() == nil && r.snapshot.Current.Number < change.configuration {
 		r.refreshSnapshot()
 	}
 }

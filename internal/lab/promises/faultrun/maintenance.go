@@ -22,9 +22,9 @@ func listMaintenanceScenarios() []Scenario {
 				r.recoverLostQuorum()
 			})
 		}},
-		{Name: "handover", inject: func(r *run) { r.handOverOutage(2*time.Second, interruptByKill) }},
+		{Name: "overlapping-outages", inject: func(r *run) { r.overlapOutages(2*time.Second, interruptByKill) }},
 		{Name: "erased-during-outage", inject: func(r *run) {
-			r.handOverOutage(0, func(r *run, validators ...int) func() {
+			r.overlapOutages(0, func(r *run, validators ...int) func() {
 				interruptByErasure(r, validators...)()
 				return func() {}
 			})
@@ -35,8 +35,8 @@ func listMaintenanceScenarios() []Scenario {
 // listBlockingSet returns the fewest validators without which no quorum remains.
 func (r *run) listBlockingSet() []int { return r.honest[:countMinority(r.options.ValidatorCount)+1] }
 
-// handOverOutage stops a fifth for 10 s. overlap after their return it interrupts so many others that the quorum needs them.
-func (r *run) handOverOutage(overlap time.Duration, interrupt interruption) {
+// overlapOutages stops a fifth for 10 s. overlap after their return it interrupts so many others that the quorum needs them.
+func (r *run) overlapOutages(overlap time.Duration, interrupt interruption) {
 	others := r.honest[len(r.honest)-countMinority(r.options.ValidatorCount):]
 	r.exemptFromLatency(settleTime, func() {
 		restart := interruptByKill(r, r.listFifth()...)

@@ -33,20 +33,47 @@ type retail struct {
 	operator   *payment.Key
 	riders     []*rider
 	buses      []*client.FareReader
+	roundCount int
 
 	mutex sync.Mutex // guards fares and run.violations
 	fares []client.Fare
 }
 
-// injectRetail has one round for each fault. In a round, the riders top up and tap. Then two depots capture
-// all fares at once, while the riders buy, get refunds and replace their keys.
-func injectRetail(r *run) {
-	s := &retail{run: r, operator: r.getReservedKey(0)}
+// retailRound runs the two phases of a round beside a fault or a change of the validators. In the first, the riders top up and tap.
+// In the second, two depots capture all fares at once, while the riders buy, get refunds and replace their keys.
+// Each function starts its phase, calls its argument, and returns when both have ended.
+type retailRound func(takeFares, captureFares func(meanwhile func()))
+
+// runRetail runs the rounds and audits the accounts.
+func (r *run) runRetail(rounds []retailRound) {
+	s := &retail{run: r, operator: r.getReservedKey(0), roundCount: len(rounds)}
 	defer s.closeClients()
 	if r.requireSuccess(s.createActors()); r.ctx.Err() != nil {
 		return
 	}
 	s.runRiders((*rider).prepareAccount)
+	for round, runRound := range rounds {
+		var running sync.WaitGroup
+		runRound(func(meanwhile func()) {
+			running.Go(func() { s.runRiders(func(current *rider) { current.takeFares(round) }) })
+			meanwhile()
+			running.Wait()
+		}, func(meanwhile func()) {
+			running.Go(func() { s.runDepots() })
+			running.Go(func() { s.runRiders(func(current *rider) { current.makePurchase(round) }) })
+			running.Go(func() { s.runRiders(func(current *rider) { current.requestEarlyRelease() }) })
+			r.sleepFor(time.Duration(r.random.IntN(400)) * time.Millisecond)
+			meanwhile()
+			running.Wait()
+			r.logStep("round %d has ended, with %d fares so far", round, len(s.fares))
+		})
+	}
+	s.runRiders((*rider).releaseDeposit)
+	s.auditAccounts(s.auditCaptures(s.runDepots(), s.riders[0].firstKey.GetAddress()))
+}
+
+// injectRetail has one round for each fault.
+func injectRetail(r *run) {
 	// Each fault lasts until its argument returns, or interrupts it.
 	faults := []func(runRound func(onCapture func())){
 		func(runRound func(func())) {
@@ -71,21 +98,16 @@ func injectRetail(r *run) {
 		},
 		func(runRound func(func())) { runRound(func() { r.interruptAll(interruptByKill, time.Second) }) },
 	}
-	for round, injectFault := range faults {
-		injectFault(func(onCapture func()) {
-			s.runRiders(func(current *rider) { current.takeFares(round) })
-			var running sync.WaitGroup
-			running.Go(func() { s.runDepots() })
-			running.Go(func() { s.runRiders(func(current *rider) { current.makePurchase(round) }) })
-			running.Go(func() { s.runRiders(func(current *rider) { current.requestEarlyRelease() }) })
-			r.sleepFor(time.Duration(r.random.IntN(400)) * time.Millisecond)
-			onCapture()
-			running.Wait()
-			r.logStep("round %d has ended, with %d fares so far", round, len(s.fares))
+	var rounds []retailRound
+	for _, injectFault := range faults {
+		rounds = append(rounds, func(takeFares, captureFares func(func())) {
+			injectFault(func(onCapture func()) {
+				takeFares(func() {})
+				captureFares(onCapture)
+			})
 		})
 	}
-	s.runRiders((*rider).releaseDeposit)
-	s.auditAccounts(s.auditCaptures(s.runDepots(), s.riders[0].firstKey.GetAddress()))
+	r.runRetail(rounds)
 }
 
 // getReservedKey returns a test wallet that is not the recorder's.
@@ -201,8 +223,8 @@ func (s *retail) auditAccounts(captured map[payment.Address]uint64) {
 	s.runRiders(func(current *rider) { current.auditAccounts(captured[current.address]) })
 	if header := s.readRecentHeader(); header != nil {
 		for _, banned := range header.Schedule.Banned {
-			if !slices.Contains(s.faulty, int(banned)) {
-				s.addViolation(promises.PromiseReplacedKey, "the honest validator %d is banned", banned)
+			if validator := int(s.snapshot.Current.Validators[banned].PeerID); !slices.Contains(s.faulty, validator) {
+				s.addViolation(promises.PromiseReplacedKey, "the honest validator %d is banned", validator)
 			}
 		}
 	}

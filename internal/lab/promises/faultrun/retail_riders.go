@@ -18,8 +18,6 @@ const (
 	purchaseAmount, refundAmount = 100, 40
 	// theftInterval is the time between two payments of a leaked key.
 	theftInterval = 100 * time.Millisecond
-	// replacementRoundCount spreads the riders' key replacements over the rounds.
-	replacementRoundCount = 5
 )
 
 // rider is one account with its shop, its recovery key and a thief who has its first key.
@@ -87,7 +85,7 @@ func (c *rider) prepareAccount() {
 
 // makePurchase replaces the key in the rider's round for that. It then buys, and gets two refunds, each requested twice. A third would exceed the sale.
 func (c *rider) makePurchase(round int) {
-	if c.index%replacementRoundCount == round {
+	if c.index%c.roundCount == round {
 		c.replaceKey()
 	}
 	reference, _ := client.NewReference()

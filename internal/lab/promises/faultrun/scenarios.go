@@ -88,7 +88,7 @@ func ListScenarios() []Scenario {
 		{Name: "sync-flood", inject: func(r *run) { r.holdFault(faultTime, r.floodSyncRequests()) }, countFaulty: countFifth},
 		newOverloadScenario(2), newOverloadScenario(10),
 	}
-	scenarios = slices.Concat(listMembershipScenarios(), scenarios, listMaintenanceScenarios(), listBatcherScenarios(), listLargeScenarios())
+	scenarios = slices.Concat(listCombinedScenarios(), listMembershipScenarios(), scenarios, listMaintenanceScenarios(), listBatcherScenarios(), listLargeScenarios())
 	for _, fault := range []struct {
 		name        string
 		interrupt   interruption

@@ -29,17 +29,27 @@ func injectRollingUpgrades(r *run) {
 			r.completeChanges(nil)
 			r.stopRetired()
 		}
-		for _, validator := range slices.Clone(r.members) {
-			if r.conditions.Versions[protocol.ValidatorIndex(validator)] != versions {
-				r.logStep("%d gets %s", validator, versions)
-				r.setVersions(validator, versions)
-				interruptByKill(r, validator)()
-				r.waitUntilVoting(validator)
-			}
+		r.upgradeMembers(versions, 1)
+		r.passBoundary(r.waitForSchedule(), fault)
+		r.requireActiveVersion(versions.Max)
+	}
+}
+
+// upgradeMembers restarts the members that lack versions, groupSize at a time.
+func (r *run) upgradeMembers(versions wire.VersionRange, groupSize int) {
+	outdated := slices.DeleteFunc(slices.Clone(r.members), func(member int) bool { return r.conditions.Versions[protocol.ValidatorIndex(member)] == versions })
+	for group := range slices.Chunk(outdated, groupSize) {
+		r.logStep("%v get %s", group, versions)
+		for _, validator := range group {
+			r.setVersions(validator, versions)
 		}
-		r.passBoundary(fault)
-		if actual := r.snapshot.Current.ProtocolVersion; actual != int(versions.Max) {
-			r.requireSuccess(fmt.Errorf("wire version %d is active, expected %d", actual, versions.Max))
-		}
+		interruptByKill(r, group...)()
+		r.waitUntilVoting(group...)
+	}
+}
+
+func (r *run) requireActiveVersion(expected uint8) {
+	if actual := r.snapshot.Current.ProtocolVersion; actual != int(expected) {
+		r.requireSuccess(fmt.Errorf("wire version %d is active, expected %d", actual, expected))
 	}
 }
