@@ -3,6 +3,7 @@ package statesync
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -31,15 +32,14 @@ type CheckpointFetcher struct {
 	peers []protocol.ValidatorIndex
 	// transferTime estimates how long a checkpoint takes to arrive. It is 0 after a search that found none.
 	transferTime time.Duration
+	// lateReplies holds the newest replies that have arrived after their search, for the next search with their key.
+	lateReplies []checkpointReply
+	// lastKey is the key of the last search.
+	lastKey requestKey
 
 	mutex sync.Mutex
-	// awaited holds each peer's open request.
-	awaited map[protocol.ValidatorIndex]checkpointRequest
-}
-
-type checkpointRequest struct {
-	key         requestKey
-	firstSentAt time.Time
+	// awaited holds the time at which each open request was first sent. A request stays open after a failed search.
+	awaited map[requestKey]map[protocol.ValidatorIndex]time.Time
 }
 
 type checkpointReply struct {
@@ -50,7 +50,7 @@ type checkpointReply struct {
 
 // NewCheckpointFetcher returns a fetcher that requests through send, which must not block. listPeers returns a new slice of the other members.
 func NewCheckpointFetcher(listPeers func() []membership.PeerID, send func([]protocol.Message)) *CheckpointFetcher {
-	return &CheckpointFetcher{send: send, listPeers: listPeers, replies: make(chan checkpointReply, checkpointGroupSize), awaited: map[protocol.ValidatorIndex]checkpointRequest{}}
+	return &CheckpointFetcher{send: send, listPeers: listPeers, replies: make(chan checkpointReply, checkpointGroupSize), awaited: map[requestKey]map[protocol.ValidatorIndex]time.Time{}}
 }
 
 // updatePeers draws a new order if the members have changed.
@@ -74,10 +74,10 @@ func (f *CheckpointFetcher) HandleMessage(from protocol.ValidatorIndex, encoded 
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if request, isAwaited := f.awaited[from]; isAwaited && request.key == reply.getKey() {
-		delete(f.awaited, from)
+	if firstSentAt, isAwaited := f.awaited[reply.getKey()][from]; isAwaited {
+		delete(f.awaited[reply.getKey()], from)
 		select {
-		case f.replies <- checkpointReply{message: reply, from: from, transferTime: time.Since(request.firstSentAt)}:
+		case f.replies <- checkpointReply{message: reply, from: from, transferTime: time.Since(firstSentAt)}:
 		default: // A later FetchCheckpoint asks this peer again.
 		}
 	}
@@ -88,6 +88,15 @@ func (f *CheckpointFetcher) HandleMessage(from protocol.ValidatorIndex, encoded 
 func (f *CheckpointFetcher) FetchCheckpoint(ctx context.Context, number uint64, part int, isValid func(encoded []byte) bool) (isFound bool) {
 	f.updatePeers()
 	request := message{kind: kindCheckpointRequest, number: number, chunkIndex: part}
+	f.startSearch(request.getKey())
+	defer func() {
+		if isFound {
+			f.closeRequests(request.getKey())
+		}
+	}()
+	if f.takeLateReply(isValid) {
+		return true
+	}
 	timeout := min(max(checkpointTimeout, transferTimeFactor*f.transferTime), maxTransferTimeout)
 	for start, size := 0, 1; start < len(f.peers) && ctx.Err() == nil; start, size = start+size, checkpointGroupSize {
 		askedAt := time.Now()
@@ -109,14 +118,76 @@ func (f *CheckpointFetcher) FetchCheckpoint(ctx context.Context, number uint64, 
 func (f *CheckpointFetcher) CountReplies() int {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return len(f.peers) - len(f.awaited)
+	return len(f.peers) - len(f.awaited[f.lastKey])
+}
+
+// startSearch closes the requests that have had no reply within maxTransferTimeout.
+func (f *CheckpointFetcher) startSearch(key requestKey) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	maps.DeleteFunc(f.awaited, func(_ requestKey, requests map[protocol.ValidatorIndex]time.Time) bool {
+		maps.DeleteFunc(requests, func(_ protocol.ValidatorIndex, firstSentAt time.Time) bool {
+			return time.Since(firstSentAt) > maxTransferTimeout
+		})
+		return len(requests) == 0
+	})
+	if f.lastKey = key; f.awaited[key] == nil {
+		f.awaited[key] = map[protocol.ValidatorIndex]time.Time{}
+	}
+}
+
+// closeRequests drops the further replies to a search that has succeeded.
+func (f *CheckpointFetcher) closeRequests(key requestKey) {
+	f.mutex.Lock()
+	delete(f.awaited, key)
+	f.mutex.Unlock()
+	f.removeLateReplies(key)
+}
+
+func (f *CheckpointFetcher) storeLateReply(reply checkpointReply) {
+	if len(reply.payload) > 0 {
+		f.lateReplies = append(slices.Delete(f.lateReplies, 0, max(len(f.lateReplies)+1-checkpointGroupSize, 0)), reply)
+	}
+}
+
+// removeLateReplies returns the late replies with key, including those that are still queued.
+func (f *CheckpointFetcher) removeLateReplies(key requestKey) (removed []checkpointReply) {
+	for range len(f.replies) {
+		f.storeLateReply(<-f.replies)
+	}
+	f.lateReplies = slices.DeleteFunc(f.lateReplies, func(reply checkpointReply) bool {
+		if reply.getKey() == key {
+			removed = append(removed, reply)
+		}
+		return reply.getKey() == key
+	})
+	return removed
+}
+
+// takeLateReply reports whether isValid accepts a reply to an earlier search. That search has failed, so the reply raises the estimate.
+func (f *CheckpointFetcher) takeLateReply(isValid func([]byte) bool) bool {
+	for _, reply := range f.removeLateReplies(f.lastKey) {
+		if isValid(reply.payload) {
+			f.transferTime = max(f.transferTime, reply.transferTime)
+			f.preferPeer(reply.from)
+			return true
+		}
+	}
+	return false
+}
+
+// preferPeer moves peer to the start of f.peers, unless it has left since its reply.
+func (f *CheckpointFetcher) preferPeer(peer protocol.ValidatorIndex) {
+	if position := slices.Index(f.peers, peer); position >= 0 {
+		f.peers[0], f.peers[position] = peer, f.peers[0]
+	}
 }
 
 func (f *CheckpointFetcher) askGroup(ctx context.Context, group []protocol.ValidatorIndex, request message, duration time.Duration, isValid func([]byte) bool) (isFound bool) {
 	f.mutex.Lock()
 	for _, peer := range group {
-		if previous, isAwaited := f.awaited[peer]; !isAwaited || previous.key != request.getKey() {
-			f.awaited[peer] = checkpointRequest{key: request.getKey(), firstSentAt: time.Now()}
+		if _, isAwaited := f.awaited[f.lastKey][peer]; !isAwaited {
+			f.awaited[f.lastKey][peer] = time.Now()
 		}
 	}
 	f.mutex.Unlock()
@@ -125,12 +196,12 @@ func (f *CheckpointFetcher) askGroup(ctx context.Context, group []protocol.Valid
 		select {
 		case reply := <-f.replies:
 			if reply.getKey() != request.getKey() {
+				f.storeLateReply(reply)
 				continue
 			}
 			if len(reply.payload) > 0 && isValid(reply.payload) {
 				f.transferTime = cmp.Or(f.transferTime, reply.transferTime)
-				position := slices.Index(f.peers, reply.from)
-				f.peers[0], f.peers[position] = reply.from, f.peers[0]
+				f.preferPeer(reply.from)
 				return true
 			}
 			group = slices.DeleteFunc(group, func(peer protocol.ValidatorIndex) bool { return peer == reply.from })
@@ -147,7 +218,7 @@ func (f *CheckpointFetcher) isGroupSilent(group []protocol.ValidatorIndex) bool 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return !slices.ContainsFunc(group, func(peer protocol.ValidatorIndex) bool {
-		_, isAwaited := f.awaited[peer]
+		_, isAwaited := f.awaited[f.lastKey][peer]
 		return !isAwaited
 	})
 }
