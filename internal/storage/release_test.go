@@ -92,6 +92,14 @@ func TestDirectoryOfVersion2KeepsItsVoidsAndIsMigrated(t *testing.T) {
 	require.Equal(t, "49fb2c422abaa6aefd143be446575d5aee90b60cd887d2e3210215ad421e6dac", payment.Hash(header.ComputeRoot()).String())
 }
 
+// A release with data directory 3 wrote the directory. Its log holds a shop's cancellation and an unfunded payment's void. It was killed just
+// after a payer's cancellation in epoch 11 and a final payment in epoch 12. The expected root is the answer of another validator of that release.
+func TestDirectoryOfVersion3KeepsItsVoidsAndIsMigrated(t *testing.T) {
+	_, _, header := checkMigration(t, "../../testdata/data-directory-version-3.tar.gz", []uint32{1, 2},
+		map[uint32]ledger.Account{0: {Balance: genesis.TestWalletBalance - 500, NextSequence: 2}, 3: {Balance: genesis.TestWalletBalance + 500, NextSequence: 1}})
+	require.Equal(t, "8f425215501fe5c63f37f99320c182f9c059b2b5d26b8957c0aeb73e370deed4", payment.Hash(header.ComputeRoot()).String())
+}
+
 // A release without ranged payments wrote the directory and the receipt. Its log holds a void that publishes its secret,
 // and it was killed just after another one in epoch 11. The expected root is the answer of another validator of that release.
 func TestDirectoryOfVersion6KeepsItsSecretVoidsAndReceipts(t *testing.T) {
