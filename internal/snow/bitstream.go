@@ -43,57 +43,58 @@ func (w *bitWriter) writeGolomb(value, order int) {
 
 func countGolombBits(value, order int) int { return 2*bits.Len(uint(value+1<<order)) - 1 - order }
 
-// bitReader returns zero bits beyond its input, so the caller checks hasFailed before it uses a value.
+// bitReader returns arbitrary values beyond its input, so the caller checks hasFailed before it uses one.
 type bitReader struct {
-	bytes    []byte // not yet in window
-	window   uint64 // the next bits, from the highest
-	bitCount int    // valid bits in window; negative after a failure
+	padded             []byte // a copy of the input, and then windowBytes zero bytes
+	position, bitCount uint   // position exceeds bitCount after a failure
 }
 
-func (r *bitReader) hasFailed() bool { return r.bitCount < 0 }
+const windowBytes = 8
 
-func (r *bitReader) markFailed() { *r = bitReader{bitCount: -1} }
-
-// fillWindow gives window at least maxGolombBits bits, or all that remain.
-func (r *bitReader) fillWindow() {
-	if len(r.bytes) >= 8 {
-		count := (63 - r.bitCount) / 8
-		r.window |= binary.BigEndian.Uint64(r.bytes) >> r.bitCount
-		r.bytes, r.bitCount = r.bytes[count:], r.bitCount+8*count
-		return
-	}
-	for ; len(r.bytes) > 0 && r.bitCount <= 56; r.bytes, r.bitCount = r.bytes[1:], r.bitCount+8 {
-		r.window |= uint64(r.bytes[0]) << (56 - r.bitCount)
-	}
+// startReading replaces the input. It reuses the reader's memory.
+func (r *bitReader) startReading(input []byte) {
+	r.padded, r.position, r.bitCount = append(append(r.padded[:0], input...), make([]byte, windowBytes)...), 0, 8*uint(len(input))
 }
 
-// readBits reads at most maxGolombBits bits, and keeps that many in window for the next read.
-func (r *bitReader) readBits(width int) int {
-	value := r.window >> (64 - width)
-	r.window, r.bitCount = r.window<<width, r.bitCount-width
-	if r.bitCount < maxGolombBits && len(r.bytes) > 0 {
-		r.fillWindow()
-	}
-	return int(value)
+func (r *bitReader) hasFailed() bool { return r.position > r.bitCount }
+
+func (r *bitReader) markFailed() { r.position = r.bitCount + 1 }
+
+// peekWindow returns at least 57 bits from position on, the first one highest.
+func (r *bitReader) peekWindow(position uint) uint64 {
+	return binary.BigEndian.Uint64(r.padded[min(position, r.bitCount)/8:]) << (position % 8)
 }
 
-func (r *bitReader) readUnary(maxValue int) int {
-	value := min(bits.LeadingZeros64(^r.window), maxValue)
-	r.readBits(min(value+1, maxValue))
-	return value
+// readBits reads 1 to maxGolombBits bits.
+func (r *bitReader) readBits(width uint) int {
+	window := r.peekWindow(r.position)
+	r.position += width
+	return int(window >> (-width % 64))
 }
 
-func (r *bitReader) readGolomb(order int) int {
-	width := 2*bits.LeadingZeros64(r.window) + 1 + order
-	if width > maxGolombBits {
+func (r *bitReader) readGolomb(order uint) int {
+	value, width := decodeGolomb(r.peekWindow(r.position), order)
+	if r.position += width; width > maxGolombBits {
 		r.markFailed()
 		return 0
 	}
-	return r.readBits(width) - 1<<order
+	return value
 }
 
-func newBitReader(bytes []byte) bitReader {
-	reader := bitReader{bytes: bytes}
-	reader.fillWindow()
-	return reader
+// decodeUnary returns the value at the start of window, and the width of its code.
+func decodeUnary(window uint64, maxValue uint) (value, width uint) {
+	value = min(uint(bits.LeadingZeros64(^window|1)), maxValue)
+	return value, min(value+1, maxValue)
+}
+
+// decodeGolomb is like decodeUnary. The value is invalid if width exceeds maxGolombBits.
+func decodeGolomb(window uint64, order uint) (value int, width uint) {
+	width = 2*uint(bits.LeadingZeros64(window|1)) + 1 + order
+	return int(window>>(-width%64)) - 1<<(order%64), width
+}
+
+func (r *bitReader) readUnary(maxValue uint) uint {
+	value, width := decodeUnary(r.peekWindow(r.position), maxValue)
+	r.position += width
+	return value
 }

@@ -42,12 +42,9 @@ func (v *Voter) limitRise(batch *batchState, current, next Confidence) Confidenc
 
 // measureLocks replaces the upper bound that limitRise has charged for batch with the actual size.
 func (v *Voter) measureLocks(batch *batchState) {
-	lock, chain := Confidence(v.config.Parameters.LockConfidence), &batch.epoch.lanes[batch.Lane]
-	isLocked, exceptionCount := batch.confidence >= lock, 0
-	for _, entry := range batch.entries {
-		if (entry.confidence >= lock) != isLocked {
-			exceptionCount++
-		}
+	chain, isLocked, exceptionCount := &batch.epoch.lanes[batch.Lane], v.isLock(batch.confidence), batch.lockedEntryCount
+	if isLocked {
+		exceptionCount = len(batch.entries) - batch.lockedEntryCount
 	}
 	if len(batch.Payments) > 0 && (isLocked || exceptionCount > 0) {
 		chain.lockedLength = max(chain.lockedLength, batch.Height+1)

@@ -179,43 +179,75 @@ func (r *bitReader) readRuns(runs []run, length int) []run {
 	return runs
 }
 
-// readExceptions appends the exceptions of the next batch that has any. The reader fails
-// if one is malformed or has an index of paymentCount or more.
-func (r *bitReader) readExceptions(exceptions []Exception, batchConfidence Confidence, paymentCount int) []Exception {
-	count, laterOrder := 1+r.readGolomb(0), 0
+// entryCode is the meaning of the confidence code at the start of a window. The last confidence other than None becomes
+// (previous & keptMask) | replacement, and the exception has that confidence, or None if noneMask has all bits set.
+type entryCode struct {
+	width                           uint8
+	keptMask, replacement, noneMask Confidence
+}
+
+// maxEntryCodeBits is the width of the longest code.
+const maxEntryCodeBits = codeOtherEntry + confidenceBits
+
+// entryCodes is indexed by the bit that tells whether a batch has such codes, and then by the first maxEntryCodeBits of a window.
+// Lookups replace branches, which a processor mispredicts for about every second exception.
+var entryCodes = func() (codes [2][1 << maxEntryCodeBits]entryCode) {
+	for prefix := range codes[1] {
+		code, width := decodeUnary(uint64(prefix)<<(64-maxEntryCodeBits), codeOtherEntry)
+		codes[0][prefix] = entryCode{keptMask: -1, noneMask: None}
+		codes[1][prefix] = [...]entryCode{
+			codeEqualEntry: {width: uint8(width), keptMask: -1},
+			codeNoneEntry:  {width: uint8(width), keptMask: -1, noneMask: None},
+			codeOtherEntry: {width: maxEntryCodeBits, replacement: Confidence(prefix % (1 << confidenceBits))},
+		}[code]
+	}
+	return codes
+}()
+
+// readExceptions overwrites buffer with the exceptions of the next batch that has any, with confidences of at most limit.
+// The reader fails if one is malformed or has an index of paymentCount or more.
+func (r *bitReader) readExceptions(buffer []packedException, batchConfidence, limit Confidence, paymentCount int) []packedException {
+	count, laterOrder := 1+r.readGolomb(0), uint(0)
 	if count > 1 {
-		laterOrder = gapOrders[r.readBits(gapOrderBits)]
+		laterOrder = uint(gapOrders[r.readBits(gapOrderBits)])
 	}
-	hasConfidences := r.readBits(1) == 1
-	nextIndex, order, previous := 0, firstGapOrder, batchConfidence-1
-	for ; count > 0 && !r.hasFailed(); count-- {
-		exception := Exception{Index: nextIndex + r.readGolomb(order), Confidence: None}
-		if hasConfidences {
-			code := r.readUnary(codeOtherEntry)
-			if code == codeOtherEntry {
-				previous = Confidence(r.readBits(confidenceBits))
-			}
-			if code != codeNoneEntry {
-				exception.Confidence = previous
-			}
-		}
-		if nextIndex, order = exception.Index+1, laterOrder; exception.Index+count > paymentCount || previous > MaxConfidence {
+	codes := &entryCodes[r.readBits(1)]
+	if r.hasFailed() || uint(count) > r.bitCount-r.position { // An exception takes at least one bit.
+		r.markFailed()
+		return buffer[:0]
+	}
+	exceptions := slices.Grow(buffer[:0], count)[:count]
+	position, order, index, previous := r.position, uint(firstGapOrder), -1, batchConfidence-1
+	for exceptionIndex := range exceptions {
+		window := r.peekWindow(position)
+		gap, width := decodeGolomb(window, order)
+		code := codes[window<<(width%64)>>(64-maxEntryCodeBits)]
+		position, order, index, previous = position+width+uint(code.width), laterOrder, index+1+gap, previous&code.keptMask|code.replacement
+		if width > maxGolombBits || index >= paymentCount || previous > MaxConfidence {
 			r.markFailed()
+			return exceptions[:0]
 		}
-		exceptions = append(exceptions, exception)
+		exceptions[exceptionIndex] = packException(index, min(previous|code.noneMask, limit))
 	}
+	r.position = position
 	return exceptions
 }
 
 // decodeClaims is the inverse of encodeClaims.
 func decodeClaims(encoded []byte, length int) (claims []Claim, isValid bool) {
-	reader := newBitReader(encoded)
+	var reader bitReader
+	var exceptions []packedException
+	reader.startReading(encoded)
 	runs := reader.readRuns(nil, length)
 	claims = make([]Claim, length)
 	for _, next := range slices.Backward(runs) {
 		claim := Claim{Confidence: next.confidence}
 		if next.hasExceptions {
-			claim.Exceptions = reader.readExceptions(nil, next.confidence, lane.MaxPaymentCount)
+			exceptions = reader.readExceptions(exceptions, next.confidence, MaxConfidence, lane.MaxPaymentCount)
+			claim.Exceptions = make([]Exception, len(exceptions))
+			for position, exception := range exceptions {
+				claim.Exceptions[position] = Exception{Index: exception.getIndex(), Confidence: exception.getConfidence()}
+			}
 		}
 		if reader.hasFailed() {
 			return nil, false

@@ -1,72 +1,59 @@
 package snow
 
-import (
-	"math/bits"
-	"slices"
-)
+import "slices"
 
-// patternSlotCount is about the size of the largest sample. A collision only keeps two members from sharing a pattern.
-const patternSlotCount = 256
+// maxSpareAnswers exceeds the batches that close in one round, so that a new batch allocates no answers.
+const maxSpareAnswers = 64
 
-// answers holds each sample member's latest claim about one batch.
-//
-// Members that list the same exceptions share one pattern, so a status costs the same whatever the
-// number of exceptions. The tallies of the separate entries follow from the patterns, once a tick.
+// answers holds each sample member's latest claim about one open batch. The tallies of the separate entries follow from
+// its patterns when they are read.
 type answers struct {
 	confidences []Confidence // by position in the sample
-	// patternOf holds, by position, an index in patterns plus 1, or 0. It is nil until a member lists an exception.
-	patternOf []uint16
-	patterns  []pattern
-	// patternSlots holds, by hashExceptions, the value of patternOf for the latest pattern with that hash, or 0.
-	patternSlots []uint16
-	// reusable holds the indexes of the patterns with isReusable, among them all without members.
-	reusable   []uint16
+	patternTable
 	hasChanged bool
 	hasher     *chainHasher // nil until a status names the chain that ends with the batch
 }
 
-type pattern struct {
-	listed      []Exception // as the members sent them
-	limit       Confidence
-	memberCount uint16 // at 0 the next new pattern replaces this one
-	tally       tally  // of its members' confidence in the batch
-	isReusable  bool
-	exceptions  []entryAnswer
+func (v *Voter) allocateAnswers(sampleSize int) answers {
+	var allocated answers
+	if last := len(v.spareAnswers) - 1; last >= 0 {
+		allocated, v.spareAnswers = v.spareAnswers[last], slices.Delete(v.spareAnswers, last, last+1)
+	}
+	allocated.confidences = slices.Grow(allocated.confidences, sampleSize)
+	for range sampleSize {
+		allocated.confidences = append(allocated.confidences, None)
+	}
+	return allocated
 }
 
-// limitedClaim is a claim that counts, with its exceptions, for a confidence of limit at most.
-type limitedClaim struct {
-	Claim
-	limit Confidence
-}
-
-type entryAnswer struct {
-	entry      *entryState
-	confidence Confidence
-}
-
-func newAnswers(sampleSize int) answers {
-	return answers{confidences: slices.Repeat([]Confidence{None}, sampleSize)}
+func (v *Voter) releaseAnswers(batch *batchState) {
+	if released := &batch.answers; released.confidences != nil && len(v.spareAnswers) < maxSpareAnswers {
+		v.spareAnswers = append(v.spareAnswers, answers{confidences: released.confidences[:0], patternTable: released.reuseTable()})
+	}
+	batch.answers = answers{}
 }
 
 // countClaim records the claim of the members at positions about every entry of one batch.
-func (v *Voter) countClaim(batch *batchState, positions []uint16, claim *limitedClaim) {
+func (v *Voter) countClaim(batch *batchState, positions []uint16, confidence Confidence, exceptions []packedException) {
 	state := &batch.answers
 	if state.confidences == nil {
 		return // the batch is closed
 	}
 	var next uint16
-	if len(claim.Exceptions) > 0 {
-		next = v.findPattern(batch, claim)
+	if len(exceptions) > 0 {
+		var isNew bool
+		if next, isNew = state.findPattern(confidence, exceptions, len(state.confidences)); isNew {
+			v.separateListed(batch, exceptions)
+		}
 	}
-	confidence := min(claim.Confidence, claim.limit)
 	for _, position := range positions {
 		previous := state.confidences[position]
 		if confidence < previous {
 			continue // the confidence in a batch never falls (R3), so the claim is out of date
 		}
-		if state.patternOf != nil {
-			state.moveMember(position, next, confidence)
+		if len(state.patternOf) > 0 && state.patternOf[position] != next {
+			state.moveMember(position, next)
+			state.hasChanged = true
 		}
 		if confidence != previous {
 			if previous != None {
@@ -78,107 +65,47 @@ func (v *Voter) countClaim(batch *batchState, positions []uint16, claim *limited
 	}
 }
 
-// moveMember moves a member to next, which is a value of patternOf. It precedes the update of the member's confidence.
-func (a *answers) moveMember(position, next uint16, confidence Confidence) {
-	previous := a.patternOf[position]
-	if previous != 0 {
-		left := &a.patterns[previous-1]
-		left.tally[a.confidences[position]]--
-		if left.memberCount--; left.memberCount == 0 && !left.isReusable {
-			left.isReusable, a.reusable = true, append(a.reusable, previous-1)
-		}
+// separateListed gives the entries of exceptions their own tallies, so that the batch's never counts for them.
+func (v *Voter) separateListed(batch *batchState, exceptions []packedException) {
+	if batch.confidence == v.beta {
+		return // an entry that is not separate yet is decided with its batch
 	}
-	if next != 0 {
-		joined := &a.patterns[next-1]
-		joined.tally[confidence]++
-		joined.memberCount++
-	}
-	a.patternOf[position], a.hasChanged = next, a.hasChanged || next != previous
-}
-
-// allocatePattern returns the index of a pattern without members. That stays reusable, because a stale claim gives it none.
-func (a *answers) allocatePattern() uint16 {
-	for ; len(a.reusable) > 0; a.reusable = a.reusable[:len(a.reusable)-1] {
-		index := a.reusable[len(a.reusable)-1]
-		if a.patterns[index].memberCount == 0 {
-			return index
-		}
-		a.patterns[index].isReusable = false
-	}
-	a.reusable, a.patterns = append(a.reusable, uint16(len(a.patterns))), append(a.patterns, pattern{isReusable: true})
-	return a.reusable[0]
-}
-
-// hashExceptions returns an index in answers.patternSlots.
-func hashExceptions(exceptions []Exception) uint64 {
-	const fibonacciMultiplier = 0x9e3779b97f4a7c15
-	var hash uint64
 	for _, exception := range exceptions {
-		hash = (hash + uint64(exception.Index)<<8 + uint64(exception.Confidence-None) + 1) * fibonacciMultiplier
+		if !batch.isSeparate(exception.getIndex()) {
+			v.separateEntry(batch, exception.getIndex())
+		}
 	}
-	slot, _ := bits.Mul64(hash, patternSlotCount)
-	return slot
 }
 
-// findPattern returns the value of patternOf for the claim's exceptions.
-// A new pattern separates its entries, so that the batch's tally never counts for them.
-func (v *Voter) findPattern(batch *batchState, claim *limitedClaim) uint16 {
-	state := &batch.answers
-	if state.patternOf == nil {
-		state.patternOf, state.patternSlots = make([]uint16, len(state.confidences)), make([]uint16, patternSlotCount)
-	}
-	slot := &state.patternSlots[hashExceptions(claim.Exceptions)]
-	if *slot != 0 {
-		if known := &state.patterns[*slot-1]; slices.Equal(known.listed, claim.Exceptions) && known.limit == claim.limit {
-			return *slot
-		}
-	}
-	*slot = state.allocatePattern() + 1
-	created := &state.patterns[*slot-1]
-	created.listed, created.limit = append(created.listed[:0], claim.Exceptions...), claim.limit
-	created.exceptions = slices.Grow(created.exceptions[:0], len(claim.Exceptions))
-	next := 0
-	for _, exception := range claim.Exceptions {
-		for next < len(batch.entries) && batch.entries[next].index < exception.Index {
-			next++
-		}
-		if next == len(batch.entries) || batch.entries[next].index != exception.Index {
-			if batch.confidence == v.beta {
-				continue // the entry is decided with its batch
-			}
-			v.separateEntry(batch, exception.Index)
-		}
-		if entry := batch.entries[next]; !entry.isClosed {
-			created.exceptions = append(created.exceptions, entryAnswer{entry: entry, confidence: min(exception.Confidence, claim.limit)})
-		}
-	}
-	return *slot
-}
-
-// recountEntries brings the tallies of a batch's separate entries up to date.
+// recountEntries brings the tallies of a batch's open separate entries up to date.
 func (v *Voter) recountEntries(batch *batchState) {
-	if !batch.answers.hasChanged || batch.openCount == 0 {
+	state := &batch.answers
+	if !state.hasChanged || batch.openCount == 0 {
 		return
 	}
-	batch.answers.hasChanged = false
+	state.hasChanged = false
+	if len(v.openTallies) < len(batch.Payments) {
+		v.openTallies = make([]*tally, len(batch.Payments))
+	}
+	openTallies := v.openTallies[:len(batch.Payments)]
 	for _, entry := range batch.entries {
-		entry.tally = batch.tally
 		if !entry.isClosed {
+			entry.tally, openTallies[entry.index] = batch.tally, &entry.tally
 			entry.requestStep()
 		}
 	}
-	for index := range batch.answers.patterns {
-		shared := &batch.answers.patterns[index]
-		for confidence, count := range shared.tally[:v.beta+1] {
-			if count == 0 {
-				continue
-			}
-			for _, exception := range shared.exceptions {
-				exception.entry.tally[confidence] -= count
-				if exception.confidence != None {
-					exception.entry.tally[exception.confidence] += count
+	for _, shared := range state.patterns {
+		if shared.memberCount == 0 {
+			continue
+		}
+		for _, exception := range state.exceptions[shared.start:shared.end] {
+			if counted := openTallies[exception.getIndex()]; counted != nil {
+				counted[shared.confidence] -= shared.memberCount
+				if confidence := exception.getConfidence(); confidence != None {
+					counted[confidence] += shared.memberCount
 				}
 			}
 		}
 	}
+	clear(openTallies)
 }

@@ -15,8 +15,9 @@ import (
 
 // recordLocks notes the chain length up to the last entry that the sender of a section has locked.
 func (v *Voter) recordLocks(member *memberState, parsed *section) {
-	reader, claimedLength := newBitReader(parsed.claims), 0
-	v.runs = reader.readRuns(v.runs[:0], parsed.length)
+	v.reader.startReading(parsed.claims)
+	v.runs = v.reader.readRuns(v.runs[:0], parsed.length)
+	claimedLength := 0
 	for _, next := range v.runs {
 		if v.isLock(next.confidence) {
 			claimedLength = min(next.end, parsed.length)
@@ -39,8 +40,7 @@ func (v *Voter) isLock(confidence Confidence) bool {
 }
 
 func (v *Voter) hasLock(batch *batchState) bool {
-	return (v.isLock(batch.confidence) && len(batch.Payments) > 0) ||
-		slices.ContainsFunc(batch.entries, func(entry *entryState) bool { return v.isLock(entry.confidence) })
+	return (v.isLock(batch.confidence) && len(batch.Payments) > 0) || batch.lockedEntryCount > 0
 }
 
 // memberCoverage follows one member's locks. Only a chain hash shows that a lock is on this validator's batch and not on a
@@ -114,7 +114,8 @@ func (v *Voter) IterateOpenPayments(limit time.Duration) iter.Seq[*lane.Payment]
 }
 
 func (v *Voter) isEntryOpen(batch *batchState, index int) bool {
-	if position, isSeparate := batch.searchEntry(index); isSeparate {
+	if batch.isSeparate(index) {
+		position, _ := batch.searchEntry(index)
 		return !batch.entries[position].isClosed || batch.entries[position].isOpposed
 	}
 	return batch.confidence < v.beta

@@ -78,7 +78,8 @@ func (v *Voter) countGroups(chain *laneState, firstHeight int) {
 // countRuns counts claims as the answers of the members at positions. It returns the number of exceptions
 // and separate entries that they cover.
 func (v *Voter) countRuns(chain *laneState, positions []uint16, claims *boundClaims, firstHeight int) (entryCount int) {
-	reader := newBitReader(claims.encoded)
+	reader := &v.reader
+	reader.startReading(claims.encoded)
 	if v.runs = reader.readRuns(v.runs[:0], claims.claimedLength); reader.hasFailed() {
 		return 0
 	}
@@ -86,27 +87,31 @@ func (v *Voter) countRuns(chain *laneState, positions []uint16, claims *boundCla
 		if next.end <= firstHeight {
 			break
 		}
-		claim := limitedClaim{Claim: Claim{Confidence: next.confidence}}
+		var exceptions []packedException
 		if next.hasExceptions {
 			paymentCount := lane.MaxPaymentCount
 			if next.start < claims.length {
 				paymentCount = len(chain.batches[next.start].Payments)
 			}
-			v.exceptions = reader.readExceptions(v.exceptions[:0], next.confidence, paymentCount)
-			claim.Exceptions, entryCount = v.exceptions, entryCount+len(v.exceptions)
+			v.exceptions = reader.readExceptions(v.exceptions, next.confidence, claims.getLimit(next.start, v.beta), paymentCount)
+			exceptions, entryCount = v.exceptions, entryCount+len(v.exceptions)
 		}
 		// R3: a batch whose exceptions are cut off or malformed gets no answer.
 		if next.confidence == None || (next.hasExceptions && reader.hasFailed()) {
 			continue
 		}
 		for open := max(next.start, firstHeight); open < min(next.end, claims.length); open++ {
-			// R3: a claim that no chain hash binds counts as a preference at most.
-			if claim.limit = v.beta; open >= claims.boundLength {
-				claim.limit = Preferred
-			}
-			v.countClaim(chain.batches[open], positions, &claim)
+			v.countClaim(chain.batches[open], positions, min(next.confidence, claims.getLimit(open, v.beta)), exceptions)
 			entryCount += len(chain.batches[open].entries)
 		}
 	}
 	return entryCount
+}
+
+// getLimit returns the highest confidence that counts at height. A claim that no chain hash binds counts as a preference at most (R3).
+func (c *boundClaims) getLimit(height int, beta Confidence) Confidence {
+	if height >= c.boundLength {
+		return Preferred
+	}
+	return beta
 }

@@ -77,7 +77,7 @@ func (v *Voter) stepEpochs(kind stepKind) {
 					v.measureLocks(batch)
 				}
 				if v.isClosed(batch) {
-					batch.answers = answers{}
+					v.releaseAnswers(batch)
 				}
 			}
 			for chain.firstOpen < len(chain.batches) && v.isClosed(chain.batches[chain.firstOpen]) {
@@ -176,6 +176,9 @@ func (v *Voter) setConfidence(batch *batchState, entry *entryState, confidence C
 	}
 	// An entry that did not rise with the others, or an adoption against the vote, is news.
 	batch.hasAnnouncedLastRound = batch.hasAnnouncedLastRound && entry.confidence == v.beta-1
+	if v.isLock(confidence) && !v.isLock(entry.confidence) { // A lock never falls (R3).
+		batch.lockedEntryCount++
+	}
 	entry.confidence = confidence
 	entry.requestStep()
 	v.markChanged(batch)
