@@ -1,6 +1,7 @@
 package snow
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -150,31 +151,57 @@ func (c *Claim) selectGapOrder() (selector int) {
 	return selector
 }
 
+// runCode is the meaning of the first runCodeBits of a run. The last confidence other than None becomes
+// (previous & keptMask) + addend, and the run has that confidence, or None if noneMask has all bits set.
+type runCode struct {
+	width                      uint8
+	keptMask, addend, noneMask Confidence
+	hasExceptions              bool
+	// Unless countOrder is 0, the run has minCount batches plus the Golomb code that follows.
+	minCount, countOrder uint8
+}
+
+const runCodeBits = codeOtherRun + confidenceBits + codeManyBatches
+
+var runCodes = func() (codes [1 << runCodeBits]runCode) {
+	for prefix := range codes {
+		var reader bitReader
+		reader.startReading(binary.BigEndian.AppendUint16(nil, uint16(prefix)<<(16-runCodeBits)))
+		code := runCode{keptMask: -1, minCount: 1}
+		switch reader.readUnary(codeOtherRun) {
+		case codeNoneRun:
+			code.noneMask, code.countOrder = None, noneCountOrder
+		case codeLowerRun:
+			code.addend = -1
+		case codeOtherRun:
+			code.keptMask, code.addend = 0, Confidence(reader.readBits(confidenceBits))
+		}
+		if code.noneMask == 0 {
+			batchCode := reader.readUnary(codeManyBatches)
+			if code.hasExceptions = batchCode == codeExceptions; batchCode == codeManyBatches {
+				code.minCount, code.countOrder = 2, manyCountOrder
+			}
+		}
+		code.width = uint8(reader.position)
+		codes[prefix] = code
+	}
+	return codes
+}()
+
 // readRuns appends the runs of a chain of length batches. The result is valid only if the reader has not failed.
 func (r *bitReader) readRuns(runs []run, length int) []run {
 	previous := Preferred
 	for height := 0; height < length && !r.hasFailed(); {
-		next, count := run{start: height, confidence: None}, 1
-		code := r.readUnary(codeOtherRun)
-		switch code {
-		case codeNoneRun:
-			count += r.readGolomb(noneCountOrder)
-		case codeLowerRun:
-			previous--
-		case codeOtherRun:
-			previous = Confidence(r.readBits(confidenceBits))
+		code := &runCodes[r.peekWindow(r.position)>>(64-runCodeBits)]
+		r.position, previous = r.position+uint(code.width), previous&code.keptMask+code.addend
+		end := height + int(code.minCount)
+		if code.countOrder != 0 {
+			end += r.readGolomb(uint(code.countOrder))
 		}
-		if code != codeNoneRun {
-			batchCode := r.readUnary(codeManyBatches)
-			if next.confidence, next.hasExceptions = previous, batchCode == codeExceptions; batchCode == codeManyBatches {
-				count = 2 + r.readGolomb(manyCountOrder)
-			}
-		}
-		if height += count; height > length || previous < Preferred || previous > MaxConfidence {
+		if end > length || previous < Preferred || previous > MaxConfidence {
 			r.markFailed()
 		}
-		next.end = height
-		runs = append(runs, next)
+		runs, height = append(runs, run{start: height, end: end, confidence: previous | code.noneMask, hasExceptions: code.hasExceptions}), end
 	}
 	return runs
 }

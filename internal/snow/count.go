@@ -27,25 +27,30 @@ func (v *Voter) allocateAnswers(sampleSize int) answers {
 }
 
 func (v *Voter) releaseAnswers(batch *batchState) {
-	if released := &batch.answers; released.confidences != nil && len(v.spareAnswers) < maxSpareAnswers {
-		v.spareAnswers = append(v.spareAnswers, answers{confidences: released.confidences[:0], patternTable: released.reuseTable()})
+	if released := &batch.answers; released.confidences != nil && len(v.spareAnswers) < maxSpareAnswers && cap(released.exceptions) <= maxReusedExceptions {
+		v.spareAnswers = append(v.spareAnswers, answers{confidences: released.confidences[:0], patternTable: released.truncateTable()})
 	}
 	batch.answers = answers{}
 }
 
-// countClaim records the claim of the members at positions about every entry of one batch.
-func (v *Voter) countClaim(batch *batchState, positions []uint16, confidence Confidence, exceptions []packedException) {
+// readPattern reads the exceptions of a claim about an open batch, and returns their value of patternOf. The caller checks the reader.
+func (v *Voter) readPattern(batch *batchState, reader *bitReader, claimed, limit Confidence) uint16 {
+	state, key := &batch.answers, readKey(reader, claimed, limit)
+	if number := state.findPattern(reader, key); number != 0 {
+		return number
+	}
+	start := *reader
+	if v.exceptions = reader.readExceptions(v.exceptions, claimed, limit, len(batch.Payments)); reader.hasFailed() {
+		return 0
+	}
+	v.separateListed(batch, v.exceptions)
+	added := pattern{bitCount: uint32(reader.position - start.position), confidence: min(claimed, limit)}
+	return state.addPattern(&start, key, added, v.exceptions, len(state.confidences))
+}
+
+// countClaim records the claim of the members at positions about every entry of an open batch. next is its value of patternOf.
+func countClaim(batch *batchState, positions []uint16, confidence Confidence, next uint16) {
 	state := &batch.answers
-	if state.confidences == nil {
-		return // the batch is closed
-	}
-	var next uint16
-	if len(exceptions) > 0 {
-		var isNew bool
-		if next, isNew = state.findPattern(confidence, exceptions, len(state.confidences)); isNew {
-			v.separateListed(batch, exceptions)
-		}
-	}
 	for _, position := range positions {
 		previous := state.confidences[position]
 		if confidence < previous {

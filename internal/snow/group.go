@@ -2,6 +2,7 @@ package snow
 
 import (
 	"bytes"
+	"hash/maphash"
 	"slices"
 
 	"voltra.dev/voltra/internal/lane"
@@ -16,6 +17,9 @@ const (
 
 // maxComparedGroups bounds the search for the group of a section.
 const maxComparedGroups = 24
+
+// groupSeed affects no behavior.
+var groupSeed = maphash.MakeSeed()
 
 // boundClaims is what a section claims about the first length batches of this validator's chain.
 type boundClaims struct {
@@ -37,16 +41,16 @@ type memberGroup struct {
 // so each member's sections are counted in their order of arrival.
 func (l *laneState) joinGroup(position int, claims boundClaims) {
 	member, count := &l.members[position], len(l.groups)
-	index := count
+	index, hash := count, uint32(maphash.Bytes(groupSeed, claims.encoded))
 	for candidate := count - 1; candidate >= max(int(member.groupIndex), count-maxComparedGroups); candidate-- {
-		if group := &l.groups[candidate]; group.length == claims.length && group.boundLength == claims.boundLength &&
+		if group := &l.groups[candidate]; l.groupHashes[candidate] == hash && group.length == claims.length && group.boundLength == claims.boundLength &&
 			group.claimedLength == claims.claimedLength && bytes.Equal(group.encoded, claims.encoded) {
 			index = candidate
 			break
 		}
 	}
 	if index == count {
-		l.groups = slices.Grow(l.groups, 1)[:count+1]
+		l.groups, l.groupHashes = slices.Grow(l.groups, 1)[:count+1], append(l.groupHashes[:count], hash)
 		l.groups[index] = memberGroup{boundClaims: claims, positions: l.groups[index].positions[:0]}
 	}
 	l.groups[index].positions, member.groupIndex = append(l.groups[index].positions, uint16(position)), uint16(index)
@@ -83,29 +87,43 @@ func (v *Voter) countRuns(chain *laneState, positions []uint16, claims *boundCla
 	if v.runs = reader.readRuns(v.runs[:0], claims.claimedLength); reader.hasFailed() {
 		return 0
 	}
-	for _, next := range slices.Backward(v.runs) {
-		if next.end <= firstHeight {
-			break
-		}
-		var exceptions []packedException
-		if next.hasExceptions {
-			paymentCount := lane.MaxPaymentCount
-			if next.start < claims.length {
-				paymentCount = len(chain.batches[next.start].Payments)
-			}
-			v.exceptions = reader.readExceptions(v.exceptions, next.confidence, claims.getLimit(next.start, v.beta), paymentCount)
-			exceptions, entryCount = v.exceptions, entryCount+len(v.exceptions)
-		}
-		// R3: a batch whose exceptions are cut off or malformed gets no answer.
-		if next.confidence == None || (next.hasExceptions && reader.hasFailed()) {
+	// The exceptions of the runs from unreadEnd on are read. Those of the other batches are decoded only to reach those of an open one.
+	unreadEnd := len(v.runs)
+	for index := len(v.runs) - 1; index >= 0 && v.runs[index].end > firstHeight; index-- {
+		next := &v.runs[index]
+		if next.confidence == None {
 			continue
 		}
-		for open := max(next.start, firstHeight); open < min(next.end, claims.length); open++ {
-			v.countClaim(chain.batches[open], positions, min(next.confidence, claims.getLimit(open, v.beta)), exceptions)
-			entryCount += len(chain.batches[open].entries)
+		for height := max(next.start, firstHeight); height < min(next.end, claims.length); height++ {
+			batch, limit := chain.batches[height], claims.getLimit(height, v.beta)
+			if batch.answers.confidences == nil {
+				continue // the batch is closed
+			}
+			var number uint16
+			if next.hasExceptions {
+				entryCount += v.skipExceptions(v.runs[index+1 : unreadEnd])
+				// R3: a batch whose exceptions are cut off or malformed gets no answer.
+				if number, unreadEnd = v.readPattern(batch, reader, next.confidence, limit), index; reader.hasFailed() {
+					continue
+				}
+				entryCount += batch.answers.patterns[number-1].countExceptions()
+			}
+			countClaim(batch, positions, min(next.confidence, limit), number)
+			entryCount += len(batch.entries)
 		}
 	}
 	return entryCount
+}
+
+// skipExceptions reads the exceptions of runs, and returns their number.
+func (v *Voter) skipExceptions(runs []run) (count int) {
+	for index := len(runs) - 1; index >= 0; index-- {
+		if runs[index].hasExceptions {
+			v.exceptions = v.reader.readExceptions(v.exceptions, runs[index].confidence, v.beta, lane.MaxPaymentCount)
+			count += len(v.exceptions)
+		}
+	}
+	return count
 }
 
 // getLimit returns the highest confidence that counts at height. A claim that no chain hash binds counts as a preference at most (R3).
