@@ -61,7 +61,7 @@ func (m *recentMap[V]) getValue(id payment.ID) (value V, isKnown bool) {
 
 // prefetchKey loads into the cache what setValue reads first for id.
 func (m *recentMap[V]) prefetchKey(id *payment.ID) {
-	m.current.index.Prefetch(maphash.Bytes(m.seed, id[:]))
+	m.current.index.PrefetchSlots(maphash.Bytes(m.seed, id[:]))
 }
 
 func (m *recentMap[V]) setValue(id payment.ID, value V) {

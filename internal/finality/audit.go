@@ -32,7 +32,7 @@ func newCoinIndex(payments []*lane.Payment) *coinIndex {
 func (x *coinIndex) addPayment(spend *lane.Payment) {
 	if position, isFound := x.findPosition(spend); !isFound {
 		x.index.Insert(spend.HashCoin(), len(x.payments))
-		x.payments = append(x.payments, spend)
+		x.payments = hashindex.AppendValue(x.payments, spend)
 	} else if bytes.Compare(spend.ID[:], x.payments[position].ID[:]) < 0 {
 		x.payments[position] = spend
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"voltra.dev/voltra/internal/accounting"
+	"voltra.dev/voltra/internal/hashindex"
 	"voltra.dev/voltra/internal/lane"
 )
 
@@ -32,7 +33,7 @@ func (g *ReplayGuard) AddBatch(batch *lane.Batch, opposed []int) (allOpposed, su
 	epoch := &g.epochs[batch.Epoch%2]
 	if epoch.number != batch.Epoch {
 		epoch.coins.index.Reset()
-		epoch.number, epoch.coins.payments, epoch.requests = batch.Epoch, reuseSlice(epoch.coins.payments), epoch.requests.reuseIndex()
+		epoch.number, epoch.coins.payments, epoch.requests = batch.Epoch, hashindex.ResetValues(epoch.coins.payments), epoch.requests.reuseIndex()
 	}
 	g.prefetchEntries(epoch, batch.Payments)
 	slices.Sort(opposed)
@@ -60,8 +61,10 @@ func (g *ReplayGuard) prefetchEntries(epoch *guardedEpoch, entries []lane.Paymen
 	var loaded uint32
 	for index := range entries {
 		entry := &entries[index]
-		if epoch.coins.index.Prefetch(entry.HashCoin()); entry.IsRanged() {
-			epoch.requests.index.Prefetch(lane.HashRequest(&entry.RequestID))
+		if epoch.coins.index.PrefetchSlots(entry.HashCoin()); entry.IsRanged() {
+			requestHash := lane.HashRequest(&entry.RequestID)
+			epoch.requests.index.PrefetchSlots(requestHash)
+			g.epochs[(epoch.number+1)%2].requests.index.Prefetch(requestHash)
 			loaded |= g.tracker.epochs[0].deltas.prefetchDelta(entry.PayerIndex) | g.tracker.epochs[1].deltas.prefetchDelta(entry.PayerIndex)
 		}
 	}

@@ -23,7 +23,7 @@ type requestIndex struct {
 
 func (x *requestIndex) addRecord(key payment.RequestKey, entry *lane.Payment) {
 	x.index.Insert(lane.HashRequest(&key.ID), len(x.records))
-	x.records = append(x.records, requestRecord{key, entry})
+	x.records = hashindex.AppendValue(x.records, requestRecord{key, entry})
 }
 
 // findRecord returns the record of a payer's request, or nil.
@@ -40,7 +40,7 @@ func (x *requestIndex) findRecord(payer *payment.Address, key payment.RequestKey
 // reuseIndex returns an empty index, with the memory of x unless most of that was unused.
 func (x *requestIndex) reuseIndex() requestIndex {
 	x.index.Reset()
-	return requestIndex{index: x.index, records: reuseSlice(x.records)}
+	return requestIndex{index: x.index, records: hashindex.ResetValues(x.records)}
 }
 
 // IsSettled reports whether the final payments have paid or cancelled the request of a ranged payment or its void (R17).

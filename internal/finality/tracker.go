@@ -202,7 +202,9 @@ func (t *Tracker) PrefetchDecided(epoch uint64, payments []lane.Payment) {
 	for index := range payments {
 		spend := &payments[index]
 		loaded |= other.deltas.prefetchDelta(spend.PayerIndex) | live.deltas.prefetchDelta(spend.PayerIndex) | live.deltas.prefetchDelta(spend.PayeeIndex)
-		live.spendIndex.Prefetch(spend.HashCoin())
+		if live.spendIndex.PrefetchSlots(spend.HashCoin()); spend.IsRanged() {
+			live.requests.index.PrefetchSlots(lane.HashRequest(&spend.RequestID))
+		}
 	}
 	runtime.KeepAlive(loaded)
 }
@@ -252,7 +254,7 @@ func (t *Tracker) finalizeEntry(entry Finalized) (isBlocked bool) {
 	live.deltas.addDelta(payerRef, -spend.Amount, 1)
 	live.deltas.addDelta(payeeRef, spend.Amount, 0)
 	live.spendIndex.Insert(spend.HashCoin(), len(live.spends))
-	live.spends = append(live.spends, spend)
+	live.spends = hashindex.AppendValue(live.spends, spend)
 	if spend.IsRanged() {
 		t.settleRequests(live, payerRef, spend)
 	}
@@ -318,7 +320,7 @@ func (t *Tracker) Advance() {
 	reused.spendIndex.Reset()
 	t.getCertifiedAudit = nil
 	t.epochs = [2]*epochState{closing, {
-		number: closing.number + 1, deltas: reused.deltas.reuseTable(), spendIndex: reused.spendIndex, spends: reuseSlice(reused.spends),
+		number: closing.number + 1, deltas: reused.deltas.reuseTable(), spendIndex: reused.spendIndex, spends: hashindex.ResetValues(reused.spends),
 		requests: reused.requests.reuseIndex(),
 	}}
 	closing.deltas.indexCreated(t.state)
@@ -332,13 +334,4 @@ func (t *Tracker) Advance() {
 	for _, decided := range blocked {
 		t.AddDecided(closing.number, decided)
 	}
-}
-
-// reuseSlice returns values emptied, or nil if most of its capacity was unused.
-func reuseSlice[T any](values []T) []T {
-	if 4*len(values) < cap(values) {
-		return nil
-	}
-	clear(values)
-	return values[:0]
 }

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 
+	"voltra.dev/voltra/internal/hashindex"
 	"voltra.dev/voltra/internal/lane"
 )
 
@@ -39,11 +40,12 @@ func (e *epochState) findFirstEntry(spend *lane.Payment, coinHash uint64) (found
 }
 
 // prefetchCoins loads into the cache the slots that indexEntry reads, so that the misses overlap.
-func (v *Voter) prefetchCoins(payments []lane.Payment) {
-	for index := range payments {
-		coinHash := payments[index].HashCoin()
-		v.epochs[0].firstIndex.Prefetch(coinHash)
-		v.epochs[1].firstIndex.Prefetch(coinHash)
+func (v *Voter) prefetchCoins(batch *batchState) {
+	other := v.epochs[1-(batch.Epoch-v.epochs[0].number)]
+	for index := range batch.Payments {
+		coinHash := batch.Payments[index].HashCoin()
+		batch.epoch.firstIndex.PrefetchSlots(coinHash)
+		other.firstIndex.Prefetch(coinHash)
 	}
 }
 
@@ -57,7 +59,7 @@ func (v *Voter) indexEntry(batch *batchState, index int) {
 			earlier = first
 		} else if epoch == batch.epoch {
 			epoch.firstIndex.Insert(coinHash, len(epoch.firsts))
-			epoch.firsts = append(epoch.firsts, location{batch: uint32(batch.position), index: uint32(index)})
+			epoch.firsts = hashindex.AppendValue(epoch.firsts, location{batch: uint32(batch.position), index: uint32(index)})
 		}
 	}
 	if earlier.batch == nil {
@@ -176,7 +178,7 @@ func (v *Voter) PrefetchEntries(payments []*lane.Payment) {
 	for block := range lane.PrefetchBlocks(payments) {
 		for _, epoch := range v.epochs {
 			for _, spend := range block {
-				epoch.firstIndex.Prefetch(spend.HashCoin())
+				epoch.firstIndex.PrefetchSlots(spend.HashCoin())
 			}
 			for _, spend := range block {
 				epoch.firstIndex.Find(spend.HashCoin(), func(position int) bool {

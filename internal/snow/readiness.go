@@ -109,5 +109,9 @@ func (v *Voter) countBatchMissing(batch *batchState) int {
 
 // countMissingAnswers returns the least number of further answers with which advanceConfidence raises mine.
 func (t *tally) countMissingAnswers(parameters *params.Parameters, mine Confidence) int {
-	return min(parameters.Alpha-t.countAtLeast(mine), parameters.AdoptThreshold-t.countAtLeast(Confidence(parameters.Beta)))
+	missingCount := parameters.Alpha
+	for _, count := range t[mine : parameters.Beta+1] { // No answer counts for more than beta.
+		missingCount -= int(count)
+	}
+	return min(missingCount, parameters.AdoptThreshold-int(t[parameters.Beta]))
 }
