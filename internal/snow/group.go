@@ -2,7 +2,6 @@ package snow
 
 import (
 	"bytes"
-	"hash/maphash"
 	"slices"
 
 	"voltra.dev/voltra/internal/lane"
@@ -17,9 +16,6 @@ const (
 
 // maxComparedGroups bounds the search for the group of a section.
 const maxComparedGroups = 24
-
-// groupSeed affects no behavior.
-var groupSeed = maphash.MakeSeed()
 
 // boundClaims is what a section claims about the first length batches of this validator's chain.
 type boundClaims struct {
@@ -41,16 +37,16 @@ type memberGroup struct {
 // so each member's sections are counted in their order of arrival.
 func (l *laneState) joinGroup(position int, claims boundClaims) {
 	member, count := &l.members[position], len(l.groups)
-	index, hash := count, uint32(maphash.Bytes(groupSeed, claims.encoded))
+	index := count
 	for candidate := count - 1; candidate >= max(int(member.groupIndex), count-maxComparedGroups); candidate-- {
-		if group := &l.groups[candidate]; l.groupHashes[candidate] == hash && group.length == claims.length && group.boundLength == claims.boundLength &&
+		if group := &l.groups[candidate]; group.length == claims.length && group.boundLength == claims.boundLength &&
 			group.claimedLength == claims.claimedLength && bytes.Equal(group.encoded, claims.encoded) {
 			index = candidate
 			break
 		}
 	}
 	if index == count {
-		l.groups, l.groupHashes = slices.Grow(l.groups, 1)[:count+1], append(l.groupHashes[:count], hash)
+		l.groups = slices.Grow(l.groups, 1)[:count+1]
 		l.groups[index] = memberGroup{boundClaims: claims, positions: l.groups[index].positions[:0]}
 	}
 	l.groups[index].positions, member.groupIndex = append(l.groups[index].positions, uint16(position)), uint16(index)

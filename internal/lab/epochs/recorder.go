@@ -112,7 +112,7 @@ func (r *Recorder) recordBatch(batch *lane.Batch) {
 	epoch.EntryCounts[batch.Lane] += len(batch.Payments)
 	for index := range batch.Payments {
 		for age := range r.seenIDs {
-			r.seenIDs[age].Prefetch(binary.LittleEndian.Uint64(batch.Payments[index].ID[:]))
+			r.seenIDs[age].PrefetchSlots(binary.LittleEndian.Uint64(batch.Payments[index].ID[:]))
 		}
 	}
 	for index := range batch.Payments {
