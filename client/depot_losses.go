@@ -14,11 +14,9 @@ import (
 // The register is read after the balance, so it reflects every capture that has lowered that balance.
 func (d *depot) explainRefusal(ctx context.Context, fare *Fare, capture *Capture, minCheckpoint uint64) error {
 	voucher := &fare.Voucher.Voucher
-	account, err := d.client.readAccountAfter(ctx, capture.Reserve, minCheckpoint)
+	account, err := d.client.readExistingAccount(ctx, capture.Reserve, minCheckpoint)
 	if err != nil {
 		return err
-	} else if !account.IsVerified {
-		return errors.New("no gateway proves an account for the reserve")
 	}
 	register, err := d.client.readAccountOrAbsence(ctx, payment.ComputeRegisterAddress(capture.Reserve, voucher.Number/payment.VouchersPerRegister), account.Checkpoint.Number)
 	if err != nil {
@@ -50,21 +48,23 @@ func (d *depot) recoverCapture(ctx context.Context, fare *Fare, capture *Capture
 	defer cancel()
 	voucher := &fare.Voucher.Voucher
 	reader := saleReader{client: d.client, sale: Sale{payee: voucher.Operator, amount: fare.Amount, reference: voucher.Reference, minAmount: 1}}
-	found, err := awaitFirstValue(queryWithFanout(ctx, d.client, 1, func(gateway string) (payment.Signed, error) {
-		reported, err := reader.fetchPayments(ctx, gateway, saleQuery{asksForProof: true, hasOtherAmounts: true, limit: payment.MaxSalePayments})
-		for _, claim := range reported {
-			signed := d.key.SignCapture(d.network, voucher, claim.Payment.Amount, claim.Payment.LastEpoch)
-			if signed.Amount <= voucher.Amount && signed.ComputeID(d.network) == claim.PaymentID {
-				return signed, reader.verifyPacedClaim(ctx, &claim)
-			}
+	signCapture := func(claim *reportedPayment) payment.Signed {
+		return d.key.SignCapture(d.network, voucher, claim.Payment.Amount, claim.Payment.LastEpoch)
+	}
+	found, err := awaitFirstValue(queryWithFanout(ctx, d.client, 1, func(gateway string) (*reportedPayment, error) {
+		claim, err := reader.findProvenPayment(ctx, gateway, func(claim *reportedPayment) bool {
+			return claim.Payment.Amount <= voucher.Amount && new(signCapture(claim)).ComputeID(d.network) == claim.PaymentID
+		})
+		if claim == nil {
+			err = errors.Join(err, ErrNoPayment)
 		}
-		return payment.Signed{}, errors.Join(err, ErrNoPayment)
+		return claim, err
 	}))
 	if err != nil {
 		capture.Detail = "this journal has no capture of its number, and no gateway proves one; use the journal that has it, or add an archive as a gateway"
 		return nil
 	}
-	return d.recordOutcome(&journalRecord{Status: payment.StatusFinal, Payment: found, Type: fare.Type, TapID: fare.TapID})
+	return d.recordOutcome(&journalRecord{Status: payment.StatusFinal, Payment: signCapture(found), Type: fare.Type, TapID: fare.TapID})
 }
 
 // attributeNumbers runs after all captures. It names the voucher that has each used number, and the owners who have signed one twice.

@@ -16,12 +16,13 @@ func (f *fakeNetwork) serveAppliedSale(writer http.ResponseWriter, request *http
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, signed := range f.applied {
-		if !strings.HasSuffix(request.URL.Path, signed.Reference.String()) || query.Get("amount") != strconv.FormatUint(signed.Amount, 10) {
+		if !strings.HasSuffix(request.URL.Path, signed.Reference.String()) || query.Get("amount") != strconv.FormatUint(signed.Amount, 10) && query.Get("other_amounts") != "true" {
 			continue
 		}
 		if id := signed.ComputeID(f.GetID()); !strings.Contains(query.Get("known"), id.String()) {
 			response.Payments = append(response.Payments, payment.SalePayment{
 				Payer: signed.Payer, Sequence: signed.Sequence, ExpiresAt: payment.FormatTime(signed.ExpiresAt), PaymentID: id, Epoch: fakeEpoch,
+				Amount: signed.Amount, RangedFields: signed.GetRangedFields(),
 				Attestations: payment.EncodeAttestations(f.attestOutcome(id, payment.StatusFinal, fakeEpoch, attestors...)),
 			})
 		}

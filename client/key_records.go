@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -15,17 +16,20 @@ const transferLifetime = time.Minute
 // ErrKeyRecorded means that an earlier payment has given the account this key. A key that was replaced since cannot return.
 var ErrKeyRecorded = errors.New("the ledger has already recorded this key for the account")
 
-// sendTransfer pays amount with a request of its own.
-func (w *Wallet) sendTransfer(ctx context.Context, payee payment.Address, amount uint64) (Result, error) {
+// sendTransfer pays amount, unless the wallet file has a payment of any amount with that payee and reference. It then returns that one.
+func (w *Wallet) sendTransfer(ctx context.Context, payee payment.Address, amount uint64, reference payment.Reference) (payment.Signed, Result, error) {
 	lastEpoch, err := w.config.Client.ComputeLastEpoch(ctx, transferLifetime)
 	if err != nil {
-		return Result{}, err
+		return payment.Signed{}, Result{}, err
 	}
-	reference, _ := NewReference()
-	_, result, err := w.Send(ctx, payment.Request{
-		Payee: payee, Amount: amount, Reference: reference, ExpiresAt: uint64(time.Now().Add(transferLifetime).Unix()), LastEpoch: lastEpoch,
+	return w.Send(ctx, payment.Request{
+		Payee: payee, Amount: amount, MinAmount: 1, Reference: reference, ExpiresAt: uint64(time.Now().Add(transferLifetime).Unix()), LastEpoch: lastEpoch,
 	})
-	return result, err
+}
+
+// deriveTransferReference identifies a deposit by the next sequence number of its payee, so a repeated call pays it once.
+func deriveTransferReference(sequence uint64) payment.Reference {
+	return payment.Reference(binary.BigEndian.AppendUint64([]byte("voltra/k"), sequence))
 }
 
 // SetRecoveryAccount names the account that can replace the key of account. The wallet is that of account itself the first time,
@@ -44,7 +48,7 @@ func (w *Wallet) SetRecoveryAccount(ctx context.Context, account, recovery payme
 	}
 	result, err := w.createKeyRecord(ctx, recordType, account, recovery)
 	if deposit := c.config.Network.minFirstDeposit; (err == nil || errors.Is(err, ErrKeyRecorded)) && funds.Balance < deposit {
-		if _, err := w.sendTransfer(ctx, recovery, deposit-funds.Balance); err != nil {
+		if _, _, err := w.sendTransfer(ctx, recovery, deposit-funds.Balance, deriveTransferReference(funds.NextSequence)); err != nil {
 			return result, fmt.Errorf("the recovery account is set, but it needs %s to replace a key: %w", payment.FormatAmount(deposit), err)
 		}
 	}
@@ -72,12 +76,12 @@ func (w *Wallet) createKeyRecord(ctx context.Context, recordType payment.KeyReco
 	} else if existing.IsVerified {
 		return Result{}, ErrKeyRecorded
 	}
-	result, err := w.sendTransfer(ctx, record, c.config.Network.minFirstDeposit)
+	_, result, err := w.sendTransfer(ctx, record, c.config.Network.minFirstDeposit, deriveTransferReference(0))
 	if err != nil {
 		return result, err
 	}
 	// The certificate of that checkpoint also ends the next epoch, which is the last one with the earlier records (R26).
-	if _, err := c.readAccountAfter(ctx, record, result.Epoch); err != nil {
+	if _, err := c.readExistingAccount(ctx, record, result.Epoch); err != nil {
 		return result, fmt.Errorf("the key record is final, and takes effect with checkpoint %d: %w", result.Epoch+1, err)
 	}
 	return result, nil

@@ -1,12 +1,12 @@
 package client
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -31,17 +31,35 @@ func TestRequestWithAChosenAmountIsPaidOnceWhateverTheAmount(t *testing.T) {
 	}
 }
 
-// The request ID covers the amount, so the ledger settles each chosen amount separately.
+// KB9. The request ID covers the amount, so the ledger alone would settle each chosen amount separately.
 func TestRequestWithAChosenAmountIsPaidOnceByTwoFiles(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB9", "debit is 900") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		request := newRangedRequest(400, 1)
 		request.MinAmount = 350
 		requirePaid(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), request, false)
 		request.Amount = 500
-		_, _, _ = f.openWallet(t, getWalletPath(t), f.serveHonestly).Send(t.Context(), request)
+		hidingSales := routeRequests("/sales/", func(writer http.ResponseWriter, _ *http.Request) {
+			writeJSON(writer, http.StatusOK, payment.SaleResponse{})
+		}, f.serveHonestly)
+		signed, result, err := f.openWallet(t, getWalletPath(t), hidingSales, serveNothing, delayRequests(100*time.Millisecond, f.serveHonestly)).Send(t.Context(), request)
+		require.NoError(t, err)
+		require.EqualValues(t, 400, signed.Amount)
+		require.True(t, result.IsRepeatVerified)
+		require.EqualValues(t, 400, requireValue(f.openWallet(t, getWalletPath(t), f.serveHonestly).Sign(t.Context(), request)).Amount)
+		f.requireDebit(t, 400)
+	})
+}
+
+func TestUnprovenPaymentChangesNoChosenAmount(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		request := newRangedRequest(9000, 1)
+		request.MinAmount = 350
+		forged := requireValue(f.openWallet(t, getWalletPath(t), f.serveHonestly).Sign(t.Context(), request))
+		claim := payment.SalePayment{Payer: forged.Payer, Amount: forged.Amount, ExpiresAt: payment.FormatTime(forged.ExpiresAt), Epoch: fakeEpoch, RangedFields: forged.GetRangedFields()}
+		request.Amount = 400
+		requirePaid(t, f.openWallet(t, getWalletPath(t), routeRequests("/sales/", func(writer http.ResponseWriter, _ *http.Request) {
+			writeJSON(writer, http.StatusOK, payment.SaleResponse{Payments: []payment.SalePayment{claim}})
+		}, f.serveHonestly)), request, false)
 		f.requireDebit(t, 400)
 	})
 }

@@ -52,6 +52,18 @@ func (c *Client) readAccountAfter(ctx context.Context, address payment.Address, 
 	}
 }
 
+// readExistingAccount is readAccountAfter for an account that checkpoint minCheckpoint must hold. It ignores each claim of its absence.
+func (c *Client) readExistingAccount(ctx context.Context, address payment.Address, minCheckpoint uint64) (Account, error) {
+	ctx, cancel := c.limitContext(ctx)
+	defer cancel()
+	for ; ctx.Err() == nil; sleepFor(ctx, pollInterval) {
+		if account, err := c.readAccountAfter(ctx, address, minCheckpoint); err != nil || account.IsVerified {
+			return account, err
+		}
+	}
+	return Account{}, fmt.Errorf("%w: no gateway proves account %s in a checkpoint from %d on: %w", ErrUnproven, address, minCheckpoint, ctx.Err())
+}
+
 // readAccountOrAbsence is readAccountAfter for a caller that acts on an absent account, which has no proof. An honest gateway must then
 // be among those that report it: they are all gateways, or more than the faulty validators.
 func (c *Client) readAccountOrAbsence(ctx context.Context, address payment.Address, minCheckpoint uint64) (Account, error) {
@@ -111,7 +123,9 @@ func (c *Client) EndorseReserve(ctx context.Context, key *payment.Key, reserve p
 // or ErrReserveLocked. After an *OutcomeUnknownError, repeat the call.
 func (c *Client) ReleaseReserve(ctx context.Context, key *payment.Key, reserve payment.Reserve) (payment.Signed, Result, error) {
 	account, err := c.GetReserve(ctx, reserve, 0)
-	if err == nil && account.Balance == 0 {
+	if err == nil && !account.IsVerified {
+		err = fmt.Errorf("%w: no gateway proves an account for reserve %s; check its operator and its voucher key", ErrUnproven, reserve.ComputeAddress())
+	} else if err == nil && account.Balance == 0 {
 		err = ErrReserveEmpty
 	} else if err == nil && account.Deadline > uint64(time.Now().Unix()) {
 		err = fmt.Errorf("%w: it is %s", ErrReserveLocked, payment.FormatTime(account.Deadline))

@@ -51,6 +51,8 @@ type reserveState struct {
 	Balance     uint64               `json:"balance,string"`
 	Deadline    uint64               `json:"deadline"`
 	Endorsement *payment.Endorsement `json:"endorsement,omitempty"`
+	// DepositReference is that of the next deposit, or of one that Balance can lack.
+	DepositReference payment.Reference `json:"deposit_reference"`
 	// Vouchers holds those that can still lower Balance.
 	Vouchers  []voucherRecord  `json:"vouchers"`
 	Registers []registerRecord `json:"registers"`
@@ -153,20 +155,55 @@ func (f ReserveFile) Open(ctx context.Context, wallet *Wallet, operator payment.
 	if err := f.createFile(ctx, c, reserve); err != nil {
 		return ReserveStatus{}, err
 	}
-	status, err := f.refreshState(ctx, c, 0)
-	var result Result
-	if err == nil && status.Available < amount {
-		result, err = wallet.sendTransfer(ctx, status.Address, amount-status.Available)
+	state, err := f.depositAmount(ctx, wallet, amount)
+	if err == nil && int64(state.Deadline) < deadline.Unix() {
+		state, err = f.extendLock(ctx, c, reserve, uint64(deadline.Unix()))
 	}
-	if err == nil && status.Deadline.Unix() < deadline.Unix() {
-		_, result, err = c.submitUntilPaid(ctx, func(lastEpoch uint64) payment.Signed {
-			return f.Key.SignLock(c.config.Network.GetID(), reserve, 1, uint64(deadline.Unix()), lastEpoch)
-		})
+	if err != nil {
+		return ReserveStatus{}, err
 	}
-	if err != nil || result.Epoch == 0 {
-		return status, err
+	return state.getStatus(), nil
+}
+
+// depositAmount keeps the reference of a deposit until the file's balance holds it, so the wallet pays it once however often it is repeated.
+func (f ReserveFile) depositAmount(ctx context.Context, wallet *Wallet, amount uint64) (*reserveState, error) {
+	c := wallet.config.Client
+	state, err := f.refreshState(ctx, c, 0)
+	for isPaid := false; err == nil && !isPaid && state.getStatus().Available < amount; {
+		status, reference := state.getStatus(), state.DepositReference
+		signed, result, sendError := wallet.sendTransfer(ctx, status.Address, amount-status.Available, reference)
+		if sendError != nil {
+			return nil, sendError
+		}
+		if _, err = f.refreshState(ctx, c, result.Epoch); err == nil {
+			state, err = f.editState(func(state *reserveState) error {
+				if state.DepositReference == reference {
+					state.DepositReference, _ = NewReference()
+				}
+				return nil
+			})
+		}
+		isPaid = !result.IsRepeat && signed.Amount >= amount-status.Available // Otherwise it is the deposit of an earlier call.
 	}
-	return f.refreshState(ctx, c, result.Epoch)
+	return state, err
+}
+
+func (f ReserveFile) extendLock(ctx context.Context, c *Client, reserve payment.Reserve, deadline uint64) (*reserveState, error) {
+	signed, result, err := c.submitUntilPaid(ctx, func(lastEpoch uint64) payment.Signed {
+		return f.Key.SignLock(c.config.Network.GetID(), reserve, 1, deadline, lastEpoch)
+	})
+	if err != nil {
+		return nil, err
+	}
+	// An endorsement needs the certified register.
+	register, err := c.readExistingAccount(ctx, signed.GetRegister(), result.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	return f.editState(func(state *reserveState) error {
+		state.Deadline = max(state.Deadline, register.NextSequence)
+		return nil
+	})
 }
 
 // createFile accepts an existing file of the same reserve. A new one does not know the numbers of unexpired vouchers, so there must be none.
@@ -188,45 +225,50 @@ func (f ReserveFile) createFile(ctx context.Context, c *Client, reserve payment.
 	if account.Deadline > uint64(time.Now().Unix()) {
 		return fmt.Errorf("%w: another reserve file signs its vouchers until %s; use that file", ErrReserveLocked, payment.FormatTime(account.Deadline))
 	}
-	encoded, _ := json.Marshal(reserveState{Format: reserveFileFormat, Network: network, Reserve: reserve}) // No field of it can fail to encode.
+	reference, _ := NewReference()
+	encoded, _ := json.Marshal(reserveState{Format: reserveFileFormat, Network: network, Reserve: reserve, DepositReference: reference}) // No field of it can fail to encode.
 	return atomicfile.Create(f.Path, 0o600, encoded)
 }
 
 // refreshState reads the registers before the balance, so that it forgets no voucher whose capture the balance lacks.
-// It holds no lock while it waits, so a tap never waits for it.
-func (f ReserveFile) refreshState(ctx context.Context, c *Client, minCheckpoint uint64) (ReserveStatus, error) {
+// It holds no lock while it waits, so a tap never waits for it. depositEpoch is that of a final deposit, or 0.
+func (f ReserveFile) refreshState(ctx context.Context, c *Client, depositEpoch uint64) (*reserveState, error) {
 	state, err := f.loadState()
 	if err != nil {
-		return ReserveStatus{}, err
+		return nil, err
 	}
-	registers := map[uint16]uint64{}
+	address, minCheckpoint, registers := state.Reserve.ComputeAddress(), max(depositEpoch, state.Checkpoint.Number), map[uint16]uint64{}
+	readBalance := c.readAccountAfter
+	if minCheckpoint > 0 {
+		readBalance = c.readExistingAccount
+	}
+	indexes := []uint16{payment.DeadlineRegister}
 	for _, voucher := range state.Vouchers {
-		index := voucher.Number / payment.VouchersPerRegister
+		indexes = append(indexes, voucher.Number/payment.VouchersPerRegister)
+	}
+	for _, index := range indexes {
 		if _, isRead := registers[index]; !isRead {
-			register, err := c.readAccountAfter(ctx, payment.ComputeRegisterAddress(state.Reserve.ComputeAddress(), index), minCheckpoint)
+			register, err := c.readAccountAfter(ctx, payment.ComputeRegisterAddress(address, index), minCheckpoint)
 			if err != nil {
-				return ReserveStatus{}, err
+				return nil, err
 			}
 			registers[index], minCheckpoint = register.NextSequence, max(minCheckpoint, register.Checkpoint.Number)
 		}
 	}
-	account, err := c.GetReserve(ctx, state.Reserve, max(minCheckpoint, state.Checkpoint.Number))
+	account, err := readBalance(ctx, address, minCheckpoint)
 	if err != nil {
-		return ReserveStatus{}, err
+		return nil, err
 	}
-	if state, err = f.editState(func(state *reserveState) error {
+	return f.editState(func(state *reserveState) error {
 		if account.IsVerified && account.Checkpoint.Number >= state.Checkpoint.Number {
-			state.Checkpoint, state.Balance, state.Deadline = account.Checkpoint, account.Balance, max(state.Deadline, account.Deadline)
+			state.Checkpoint, state.Balance, state.Deadline = account.Checkpoint, account.Balance, max(state.Deadline, registers[payment.DeadlineRegister])
 			state.Vouchers = slices.DeleteFunc(state.Vouchers, func(record voucherRecord) bool {
 				voucher := payment.Voucher{Number: record.Number, ExpiresAt: record.ExpiresAt}
 				return state.hasPassed(record.ExpiresAt) || !voucher.IsCapturable(registers[record.Number/payment.VouchersPerRegister])
 			})
 		}
 		return nil
-	}); err != nil {
-		return ReserveStatus{}, err
-	}
-	return state.getStatus(), nil
+	})
 }
 
 // AddEndorsement stores the endorsement that later vouchers carry. They expire at its deadline.

@@ -146,6 +146,16 @@ func (r *saleReader) fetchPayments(ctx context.Context, baseURL string, query sa
 	return reported, nil
 }
 
+// findProvenPayment returns the first payment of any amount that gateway lists for the sale and that isSought accepts, or nil.
+func (r *saleReader) findProvenPayment(ctx context.Context, gateway string, isSought func(*reportedPayment) bool) (*reportedPayment, error) {
+	reported, err := r.fetchPayments(ctx, gateway, saleQuery{asksForProof: true, hasOtherAmounts: true, limit: payment.MaxSalePayments})
+	index := slices.IndexFunc(reported, func(claim reportedPayment) bool { return isSought(&claim) })
+	if index < 0 {
+		return nil, err
+	}
+	return &reported[index], r.verifyPacedClaim(ctx, &reported[index])
+}
+
 func (r *saleReader) decodeFields(claim *payment.SalePayment, query *saleQuery) (fields payment.Payment, err error) {
 	if claim.Epoch < query.minEpoch {
 		return fields, fmt.Errorf("response has a payment of epoch %d, expected at least %d", claim.Epoch, query.minEpoch)

@@ -123,7 +123,8 @@ func (w *Wallet) Close() error {
 // reference is also paid at most once by this wallet file: for Retention after the expiry of a payment with the same payee,
 // amount and reference that is not refused, Send returns the outcome of that payment, with Result.IsRepeat. So after
 // an *OutcomeUnknownError or a crash, repeat the call. Without a reference, call Resume instead.
-// With a MinAmount, another amount is the same request. A reusable request counts as one without a reference.
+// With a MinAmount, another amount is the same request, and another device's amount counts if a gateway proves it.
+// A reusable request counts as one without a reference.
 //
 // Send replaces a cancelled payment only if the refusal was recorded, or the payment had expired, before
 // the call. It never replaces one that Cancel has named. The refusal of a request with a LastEpoch is permanent.
@@ -173,6 +174,7 @@ func (w *Wallet) runPurchase(ctx context.Context, purchase walletstate.StartPurc
 	} else if ctx.Err() != nil {
 		return walletstate.Reply{}, nil, fmt.Errorf("no payment was signed: %w", ctx.Err())
 	}
+	purchase.Request = w.adoptPaidAmount(ctx, request)
 	reply, settlements, err := w.runCall(ctx, func(id walletstate.CallID) (walletstate.Event, error) {
 		record, isFound, err := w.findSale(request)
 		if purchase.Call, purchase.Nonce = id, uint16(rand.Uint32()); isFound {

@@ -71,6 +71,13 @@ The scenario `retail` passes with the seeds 1 and 2 at 10 validators, and with s
 - A batcher's prediction took a lock's amount from the balance, although a lock pays the reserve itself. An owner's stream of locks for the whole balance then delayed a capture from 0.3 to 0.9 s in a test of 100 locks a second, with one payment per decision. The prediction now keeps the amount.
 - The request ID omits the nonce, so two vouchers with one reference and amount give `duplicate` for the second. The depot treats that as not captured, and signs again with a later last epoch.
 
+## Repeated steps
+
+A model's check found two wrong answers in the calls that take several steps. Tests: `client/account_steps_test.go`.
+
+- **Invariant: a repeated call pays each deposit once.** Each call drew a new reference, so a deposit with an unknown outcome and its repeat locked 40.00 instead of 20.00. The reserve file now keeps the reference until its balance holds that deposit, and a key record's is derived. The wallet's rule for repeated requests does the rest.
+- **Invariant: after a final payment, only a proof of its account ends the wait.** One gateway's claim that a key record does not exist ended it, and the owner was told that the old key could spend no more.
+
 ## Open
 
 - KB1040: owner and operator share the reserve's admission priority, which falls with its recent payments. Under overload, an owner's locks can thus put its captures last. That lasts only as long as the overload, and the depot retries.

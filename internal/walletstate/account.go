@@ -5,10 +5,10 @@ package walletstate
 import "time"
 
 const (
-	// queryTimeout limits a task that only asks for existing evidence or claims.
-	queryTimeout = 2 * time.Second
+	// QueryTimeout limits a task that only asks for existing evidence or claims.
+	QueryTimeout = 2 * time.Second
 	// certificationTimeout covers the checkpoints between a final payment and the certificate of its account.
-	certificationTimeout = 4 * queryTimeout
+	certificationTimeout = 4 * QueryTimeout
 )
 
 // accountQueries is volatile.
@@ -24,7 +24,7 @@ type accountQueries struct {
 func (m *Machine) startAccountRead() {
 	if !m.account.isReading {
 		m.account.isReading = true
-		m.actions.Tasks = append(m.actions.Tasks, Task{Kind: TaskReadAccount, Timeout: queryTimeout})
+		m.actions.Tasks = append(m.actions.Tasks, Task{Kind: TaskReadAccount, Timeout: QueryTimeout})
 	}
 }
 
@@ -73,7 +73,7 @@ func (p *purchase) proveDoubtfulSequence(m *Machine) {
 	if read.IsAgreed {
 		m.startAccountProof(read.NextSequence, certificationTimeout)
 	} else {
-		m.startAccountProof(read.NextSequence, queryTimeout)
+		m.startAccountProof(read.NextSequence, QueryTimeout)
 	}
 }
 

@@ -24,7 +24,7 @@ func (p *purchase) provePremature(m *Machine) {
 	}
 	for open := range m.unattended {
 		if !open.IsPremature && open.isPrematureAt(epoch) {
-			m.startAccountProof(0, queryTimeout)
+			m.startAccountProof(0, QueryTimeout)
 		}
 	}
 }
@@ -74,7 +74,7 @@ func (p *purchase) hasCurrentProof(m *Machine) bool {
 
 func (p *purchase) proveCancellable(m *Machine) {
 	if p.needsCheckpoint(m) {
-		m.startProofTask(Task{Timeout: queryTimeout, MinCheckpoint: p.getLastEpoch() - payment.MaxLifetimeEpochs})
+		m.startProofTask(Task{Timeout: QueryTimeout, MinCheckpoint: p.getLastEpoch() - payment.MaxLifetimeEpochs})
 	}
 }
 

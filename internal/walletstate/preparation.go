@@ -126,7 +126,7 @@ func (p *purchase) startEarlierTasks(m *Machine) {
 }
 
 func (p *purchase) checkExisting(m *Machine) {
-	task := Task{Kind: TaskObserve, Timeout: queryTimeout}
+	task := Task{Kind: TaskObserve, Timeout: QueryTimeout}
 	if p.existing.IsCancelledByPayer || m.isAbandoned(p.existing) && isExpired(m.now, p.existing.Signed.ExpiresAt) {
 		task.Kind = TaskCancel
 	}
@@ -141,7 +141,7 @@ func (p *purchase) getEarlierTimeout(m *Machine) (timeout time.Duration) {
 	case !p.isRanged() && p.existing == nil:
 		return handOverGracePeriod + cancellationTimeout
 	case !p.IsHandOver || p.existing != nil:
-		return queryTimeout
+		return QueryTimeout
 	}
 	for _, open := range m.unresolved {
 		timeout = max(timeout, m.getGracePeriod(open))

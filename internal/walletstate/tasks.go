@@ -46,8 +46,8 @@ func (m *Machine) startCallTask(id CallID, subject *entry) {
 }
 
 func (m *Machine) startBackgroundTask(subject *entry, kind TaskKind) {
-	task := Task{Kind: kind, Timeout: queryTimeout, GracePeriod: m.getGracePeriod(subject), IsReported: subject.State == StatePending && !subject.IsFiller}
-	wait := queryTimeout
+	task := Task{Kind: kind, Timeout: QueryTimeout, GracePeriod: m.getGracePeriod(subject), IsReported: subject.State == StatePending && !subject.IsFiller}
+	wait := QueryTimeout
 	switch {
 	case kind == TaskCancel, kind == TaskSubmit && isExpired(m.now, subject.Signed.ExpiresAt):
 		task.Timeout, wait = cancellationTimeout, cancellationTimeout
@@ -123,7 +123,7 @@ func (m *Machine) handleMissingOutcome(subject *entry, isForgotten bool) {
 	}
 	if subject.isForgotten = isForgotten; isForgotten {
 		if !subject.Signed.IsRanged() || isExpired(m.now, subject.Signed.ExpiresAt) {
-			m.proveClosed(subject, queryTimeout)
+			m.proveClosed(subject, QueryTimeout)
 		}
 		m.discardForgotten()
 	} else if subject.taskCount == 0 && m.chooseBackgroundTask(subject) == TaskSubmit &&

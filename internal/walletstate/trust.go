@@ -21,6 +21,6 @@ func (c *Counters) withdrawTrust() {
 // proveAssumedCoins asks for a certified account if an unresolved payment follows a coin that is only assumed to be spent.
 func (m *Machine) proveAssumedCoins() {
 	if c := &m.counters; c.AssumedCount > c.SpentCount && m.countUnresolvedUpTo(c.SpentCount) < len(m.unresolved) {
-		m.startAccountProof(c.AssumedCount, queryTimeout)
+		m.startAccountProof(c.AssumedCount, QueryTimeout)
 	}
 }

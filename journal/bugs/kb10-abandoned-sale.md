@@ -18,6 +18,7 @@ and a ranged one behind more than it can replace. Test: `TestOfflineSignNeedsACo
 A signed payment is chargeable until a void reaches the validators. With a last epoch over 256 ahead, that is later than the next purchase. An offline wallet cannot detect such a request:
 it has no lower bound of the epoch, because epochs can stall. Declining or confirming would apply to every offline purchase, and the user cannot answer that question. An exact payment instead would lose R17,
 and a void that applies earlier would make the set of settled requests unbounded. Only a shop that forges its request gains, and it could as well have submitted the payment at once.
+A shorter bound of the expiry for an unchecked request would only shorten the exposure, and would fail every offline purchase of a device whose clock is behind by more.
 The wallet reports the payment as pending, never as cancelled. Expected failures: `TestOfflineSaleWithADistantLastEpochIsNotCharged`, `TestDistantSaleWithASlowAccountProofIsNotCharged`.
 
 ## Earlier designs

@@ -1,6 +1,6 @@
 # KB9: a second wallet file pays a request again
 
-**Closed for requests with a last epoch,** which the ledger settles once for each payer. For the others, a confirmation replaces the search. Tests: `TestRangedRequestIsPaidOnceByAnyFile`, `TestExactRequestNeedsAConfirmationAfterASkippedCoin`. Expected failures: `TestForgottenSaleHidesNoExactPaymentOfAnotherFile`, `TestForgottenSaleHidesNoShortSaleOfAnotherFile`, `TestRequestWithAChosenAmountIsPaidOnceByTwoFiles`.
+**Closed for requests with a last epoch,** which the ledger settles once for each payer. For the others, a confirmation replaces the search. Tests: `TestRangedRequestIsPaidOnceByAnyFile`, `TestExactRequestNeedsAConfirmationAfterASkippedCoin`. Expected failures: `TestForgottenSaleHidesNoExactPaymentOfAnotherFile`, `TestForgottenSaleHidesNoShortSaleOfAnotherFile`.
 
 ## Renewed requests
 
@@ -18,6 +18,15 @@ A list now names the checkpoints that it covers, and the renewal fails unless th
 | Validators withhold votes from it | Safe, but it needs that index on the voting path for every payment, covers the same minutes, and leaves the payment without an outcome until its last epoch |
 | The wallet searches before each purchase | The design below. A file cannot know that a second one exists, so every purchase would wait for its slowest gateway |
 
+## Another tip on a second device
+
+**Invariant: a wallet signs no other amount for a request whose payment by its account a gateway proves.** Before it signs a request with `min_amount` and `last_epoch` that its file lacks, it asks three gateways for the sale's payments.
+It takes the amount of a proven one, so the ledger answers `duplicate`, and no new state or outcome is needed. Tests: `TestRequestWithAChosenAmountIsPaidOnceByTwoFiles`, `TestUnprovenPaymentChangesNoChosenAmount`, `wallet.test.js`.
+**Cost:** one round trip for such a purchase, 500 ms more if only one gateway answers, and 2 s if none does. Other purchases ask nothing.
+
+Rejected by argument: a signed minimum in the payment, which replaces the amount in the request's ID. That also covers two offline devices. But `duplicate` would then vouch for an amount that nobody has paid,
+so a till would book, and could refund, a tip that it never got. Every till that treats `duplicate` as paid would also have to check the new field, or 0.01 would settle its sale.
+
 ## A missing account proof
 
 **Invariant: `Sign` passes a coin that a gateway reports as spent only with a current account proof.** With a kept exact payment, no outcome and no proof, it signed the next coin, and the debit was 701 instead of 351.
@@ -32,7 +41,7 @@ In each case the wallet has the same file and the same answers in two runs, and 
 | A zero reference | A second purchase of the same amount |
 | After 31 days | A new request, because an exact record of random references grows without a bound |
 | A renewal that the shop builds itself | A new sale. A shop that asks again with a new reference is paid twice under any rule |
-| Another chosen amount on a second device | A first payment. The amount is part of the request's ID, and a rule without it would let 0.01 settle a sale |
+| Another chosen amount on a second device that no gateway tells of the first payment | A first payment. The amount is part of the request's ID, and a rule without it would let 0.01 settle a sale |
 | A coin of an own payment that is kept, or is confirmed as submitted | The shop submits it. No proof helps, because the other file can spend that coin after the signature. `KeepSigned` and the confirmation are the caller's statements |
 | A coin of an own payment whose outcome is forgotten | The shop has submitted it. A confirmation was built, and made the only file confirm every fare ([KB540](../wallet-state-machine.md#findings-of-the-second-check)). A listed archive forgets no outcome |
 

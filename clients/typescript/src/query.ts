@@ -4,7 +4,7 @@ import { type Receipt, verifyInclusion } from "./receipt.js";
 import type { LinkMeter } from "./slow_link.js";
 import type { Updater } from "./updates.js";
 
-const QUERY_FANOUT = 3;
+export const QUERY_FANOUT = 3;
 export const QUERY_HEDGE_DELAY_MILLIS = 300;
 const RECENT_FALLBACK_MILLIS = 3 * QUERY_HEDGE_DELAY_MILLIS;
 const RECEIPT_POLL_INTERVAL_MILLIS = 500;

@@ -69,6 +69,16 @@ export class ClaimVerifier {
   }
 }
 
+/** Returns the first payment of any amount that gateway lists for sale and that isSought accepts. It throws unless that is proven. */
+export async function findProvenPayment(context: SubmissionContext, sale: Sale, gateway: string, isSought: (payment: Payment) => boolean, signal: AbortSignal): Promise<ReceivedPayment | undefined> {
+  const reported = await new SaleReader(context, sale).fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, hasOtherAmounts: true }, signal);
+  const found = reported.find(({ payment }) => isSought(payment));
+  if (!found) return undefined;
+  const { attestations, ...claim } = found;
+  await new ClaimVerifier(context, new Map(), sale).verifyPacedClaim(claim, attestations, signal);
+  return claim;
+}
+
 export class SaleReader {
   readonly sale: Sale;
   readonly #startMillis = Date.now();

@@ -27,7 +27,7 @@ export class WalletHost {
   #lastCall = 0;
 
   constructor(
-    readonly machine: Machine, private readonly storage: WalletStorage, private readonly requests: WalletRequests, private lineCount: number, private readonly onSettle?: (settlement: Settlement) => void,
+    readonly machine: Machine, private readonly storage: WalletStorage, readonly requests: WalletRequests, private lineCount: number, private readonly onSettle?: (settlement: Settlement) => void,
   ) {
     this.#compactionLineCount = 3 * machine.sales.size + MIN_COMPACTION_LINE_COUNT;
   }

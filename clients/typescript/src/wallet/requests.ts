@@ -3,11 +3,15 @@ import { queryCertifiedAccount } from "../account.js";
 import { CheckpointReader, POLL_INTERVAL_MILLIS } from "../checkpoint.js";
 import { OutcomeUnknownError, RefusedError } from "../errors.js";
 import { fetchJson, getBody, runWithTimeout, waitMillis } from "../http.js";
-import { type Key, ZERO_REFERENCE, computePaymentId, computeRequestKey, computeSpendId, type SignedPayment } from "../payment.js";
+import { type Key, type Payment, ZERO_REFERENCE, acceptsAmount, computePaymentId, computeRequestKey, computeSpendId, type SignedPayment } from "../payment.js";
+import { QUERY_FANOUT } from "../query.js";
+import type { PaymentRequest } from "../request.js";
 import { type GatewayClaim, type Result, Submission, type SubmissionContext, type SubmissionHooks } from "../submission.js";
 import { parseUint64 } from "../values.js";
 import { formatAuthorizedVoid } from "../void.js";
+import { findProvenPayment } from "../wait_request.js";
 import { type AccountProof, type AccountRead, NO_READ, type PaymentTask, type PaymentTaskEnded, type ProofTask } from "./events.js";
+import { QUERY_TIMEOUT_MILLIS } from "./state.js";
 
 /** The time after which every gateway reflects a final payment. */
 const MAX_ACCOUNT_AGE_MILLIS = 1000;
@@ -71,6 +75,21 @@ export class WalletRequests {
         void waitMillis(MAX_ACCOUNT_AGE_MILLIS / 2, signal).then(() => resolve({ ...read }));
       };
       void Promise.allSettled(gateways.map(askGateway)).then(() => resolve({ ...read, isWrongNetwork: wrongNetworkCount === gateways.length }));
+    }));
+  }
+
+  /** Returns the amount of a proven payment that another device of the account has made for request. It ends like an account read. */
+  findPaidAmount(request: PaymentRequest, outerSignal?: AbortSignal): Promise<bigint | undefined> {
+    const isSought = ({ payer, amount, expiresAt, ranged }: Payment) =>
+      payer === this.key.address && expiresAt === request.expiresAt && ranged?.lastEpoch === request.lastEpoch && acceptsAmount(request, amount);
+    let emptyCount = 0;
+    return runWithTimeout(QUERY_TIMEOUT_MILLIS, outerSignal, (signal) => new Promise((resolve) => {
+      const askGateway = async (gateway: string) => {
+        const paid = await findProvenPayment(this.context, request, gateway, isSought, signal);
+        if (paid || ++emptyCount === this.#confirmingCount) return resolve(paid?.payment.amount);
+        void waitMillis(MAX_ACCOUNT_AGE_MILLIS / 2, signal).then(() => resolve(undefined));
+      };
+      void Promise.allSettled(this.context.ranking.gateways.slice(0, QUERY_FANOUT).map(askGateway)).then(() => resolve(undefined));
     }));
   }
 

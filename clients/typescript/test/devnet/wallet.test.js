@@ -84,6 +84,17 @@ test("a second device pays a ranged request once, and asks before an exact one",
   assert.equal(await fetchDebit(key), 550n);
 });
 
+test("a second device that chooses another tip pays nothing", async () => {
+  const [key, request] = [await createKey(), { ...(await createRequest(400n, true)), minAmount: 350n }];
+  const [first, second] = await Promise.all([0, 1].map(() => client.openWallet({ key, storage: createStorage() })));
+  await first.sendPayment(request, options);
+  await fetchDebit(key); // Every gateway lists the payment once it is certified.
+  const repeat = await second.sendPayment({ ...request, amount: 500n }, options);
+  assert.deepEqual([repeat.status, repeat.payment.amount], ["duplicate", 400n]);
+  await Promise.all([first.close(), second.close()]);
+  assert.equal(await fetchDebit(key), 400n);
+});
+
 for (const isRanged of [false, true]) {
   test(`a purchase ends an abandoned sale and follows an unfunded one, ${isRanged ? "with" : "without"} lastEpoch`, async () => {
     const [key, storage] = [await createKey(), createStorage()];

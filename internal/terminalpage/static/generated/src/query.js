@@ -1,6 +1,6 @@
 import { fetchJson, getBody, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { verifyInclusion } from "./receipt.js";
-const QUERY_FANOUT = 3;
+export const QUERY_FANOUT = 3;
 export const QUERY_HEDGE_DELAY_MILLIS = 300;
 const RECENT_FALLBACK_MILLIS = 3 * QUERY_HEDGE_DELAY_MILLIS;
 const RECEIPT_POLL_INTERVAL_MILLIS = 500;

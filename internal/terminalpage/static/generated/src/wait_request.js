@@ -47,6 +47,15 @@ export class ClaimVerifier {
         claim.epoch = receipt.epoch;
     }
 }
+export async function findProvenPayment(context, sale, gateway, isSought, signal) {
+    const reported = await new SaleReader(context, sale).fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, hasOtherAmounts: true }, signal);
+    const found = reported.find(({ payment }) => isSought(payment));
+    if (!found)
+        return undefined;
+    const { attestations, ...claim } = found;
+    await new ClaimVerifier(context, new Map(), sale).verifyPacedClaim(claim, attestations, signal);
+    return claim;
+}
 export class SaleReader {
     context;
     start;

@@ -2,11 +2,14 @@ import { queryCertifiedAccount } from "../account.js";
 import { CheckpointReader, POLL_INTERVAL_MILLIS } from "../checkpoint.js";
 import { OutcomeUnknownError } from "../errors.js";
 import { fetchJson, getBody, runWithTimeout, waitMillis } from "../http.js";
-import { ZERO_REFERENCE, computePaymentId, computeRequestKey, computeSpendId } from "../payment.js";
+import { ZERO_REFERENCE, acceptsAmount, computePaymentId, computeRequestKey, computeSpendId } from "../payment.js";
+import { QUERY_FANOUT } from "../query.js";
 import { Submission } from "../submission.js";
 import { parseUint64 } from "../values.js";
 import { formatAuthorizedVoid } from "../void.js";
+import { findProvenPayment } from "../wait_request.js";
 import { NO_READ } from "./events.js";
+import { QUERY_TIMEOUT_MILLIS } from "./state.js";
 const MAX_ACCOUNT_AGE_MILLIS = 1000;
 const ARCHIVE_TIMEOUT_MILLIS = 1500;
 const MAX_QUERY_GATEWAY_COUNT = 16;
@@ -59,6 +62,19 @@ export class WalletRequests {
                 void waitMillis(MAX_ACCOUNT_AGE_MILLIS / 2, signal).then(() => resolve({ ...read }));
             };
             void Promise.allSettled(gateways.map(askGateway)).then(() => resolve({ ...read, isWrongNetwork: wrongNetworkCount === gateways.length }));
+        }));
+    }
+    findPaidAmount(request, outerSignal) {
+        const isSought = ({ payer, amount, expiresAt, ranged }) => payer === this.key.address && expiresAt === request.expiresAt && ranged?.lastEpoch === request.lastEpoch && acceptsAmount(request, amount);
+        let emptyCount = 0;
+        return runWithTimeout(QUERY_TIMEOUT_MILLIS, outerSignal, (signal) => new Promise((resolve) => {
+            const askGateway = async (gateway) => {
+                const paid = await findProvenPayment(this.context, request, gateway, isSought, signal);
+                if (paid || ++emptyCount === this.#confirmingCount)
+                    return resolve(paid?.payment.amount);
+                void waitMillis(MAX_ACCOUNT_AGE_MILLIS / 2, signal).then(() => resolve(undefined));
+            };
+            void Promise.allSettled(this.context.ranking.gateways.slice(0, QUERY_FANOUT).map(askGateway)).then(() => resolve(undefined));
         }));
     }
     async proveAccount({ minSequence, minCheckpoint, timeoutMillis }, signal) {
