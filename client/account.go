@@ -27,7 +27,7 @@ type Account struct {
 	PendingCheckpoint uint64 `json:"pending_checkpoint,omitempty"`
 	Gateway           string `json:"gateway"`
 
-	hasCurrentCheckpoint bool
+	hasCurrentCheckpoint bool   // by isRecent, after queryPreferred has asked for a later one
 	index                uint32 // only if IsVerified
 }
 
@@ -120,7 +120,7 @@ func (c *Client) verifyAccountProof(ctx context.Context, gateway string, address
 		return Account{}, 0, fmt.Errorf("%w: %w", ErrUnproven, err)
 	}
 	account.Account, account.IsVerified, account.Checkpoint = payment.Account(proven), true, receipt.DescribeCheckpoint(header)
-	account.hasCurrentCheckpoint, account.index = rank == conclusiveRank, index
+	account.hasCurrentCheckpoint, account.index = isRecent(header), index
 	return account, rank, c.certifyHeader(ctx, gateway, header)
 }
 

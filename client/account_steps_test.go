@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/payment"
 )
 
@@ -62,5 +64,22 @@ func TestRepeatedOpenOfAReserveDepositsOnce(t *testing.T) {
 			cancel()
 		}
 		require.EqualValues(t, amount, genesis.TestWalletBalance-f.getAccount().Balance, "the deposits of the repeated calls")
+	})
+}
+
+// After a restart of all validators, the time floor lags by their downtime for over a day.
+func TestReserveIsEndorsedAfterAnOutage(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		reserve, now := payment.Reserve{Owner: payerKey.GetAddress(), Operator: shop, VoucherKey: payerKey.GetAddress()}, time.Now()
+		state := ledger.NewState(f.genesis, requireValue(ledger.NewGenesisAccounts([]payment.Address{reserve.ComputeAddress()}, []uint64{2000})))
+		lock := payerKey.SignLock(f.GetID(), reserve, 1, uint64(now.Add(time.Hour).Unix()), fakeEpoch)
+		state.Commit(state.Prepare(ledger.Input{TimeMillis: uint64(now.UnixMilli()), Eligible: []*lane.Payment{new(lane.NewPayment(f.GetID(), &lock))}}))
+		for _, downtime := range []time.Duration{0, time.Minute} {
+			latest := &fakeSnapshot{state: state, header: *state.GetHeader()}
+			latest.header.UpgradeNumber, latest.header.TimeFloorMillis = 1, uint64(now.Add(-downtime).UnixMilli())
+			latest.certificate = f.buildCertificate(&latest.header, f.quorum)
+			_, err := f.newClient(t, latest.serveProofs(0)).EndorseReserve(t.Context(), payerKey, reserve)
+			require.NoError(t, err, "after a downtime of %v", downtime)
+		}
 	})
 }

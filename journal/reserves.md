@@ -73,10 +73,11 @@ The scenario `retail` passes with the seeds 1 and 2 at 10 validators, and with s
 
 ## Repeated steps
 
-A model's check found two wrong answers in the calls that take several steps. Tests: `client/account_steps_test.go`.
+A model's check found three faults in the calls that take several steps. Tests: `client/account_steps_test.go`.
 
 - **Invariant: a repeated call pays each deposit once.** Each call drew a new reference, so a deposit with an unknown outcome and its repeat locked 40.00 instead of 20.00. The reserve file now keeps the reference until its balance holds that deposit, and a key record's is derived. The wallet's rule for repeated requests does the rest.
 - **Invariant: after a final payment, only a proof of its account ends the wait.** One gateway's claim that a key record does not exist ended it, and the owner was told that the old key could spend no more.
+- **Invariant: every caller uses one rule for a recent checkpoint.** An endorsement required a recent time floor, which lags for a day after any restart of the network. It now uses the [rule of all reads](../docs/safety.md#clocks), and so does the wallet's check of a distant last epoch.
 
 ## Open
 

@@ -19,7 +19,7 @@ export interface Account {
   /** The checkpoint that will hold those later payments, or 0. It is the gateway's claim. */
   pendingCheckpoint: number;
   gateway: string;
-  /** The time floor of checkpoint is within 13 s of the device's clock. */
+  /** checkpoint is within 13 s of the device's clock. While the time floor lags, no further gateway has proven a later one. */
   hasCurrentCheckpoint?: boolean;
 }
 
@@ -77,7 +77,7 @@ export function queryCertifiedAccount(reader: CheckpointReader, address: string,
       if (!body.proof) return { value: { balance: 0n, nextSequence: 0n, isVerified: false, ...claims }, rank: pendingCheckpoint > 0 ? PENDING_ACCOUNT_RANK : MISSING_ACCOUNT_RANK };
       const { index: _, ...values } = await verifyAccountProof(header, address, decodeBase64(`${body.proof}`));
       await reader.certifyHeader(gateway, header, signal);
-      return { value: { ...values, isVerified: true, checkpoint, hasCurrentCheckpoint: rank === Infinity, ...claims }, rank, isRecent: !claims.isOutdated };
+      return { value: { ...values, isVerified: true, checkpoint, hasCurrentCheckpoint: isRecent(header), ...claims }, rank, isRecent: !claims.isOutdated };
     }
   });
 }

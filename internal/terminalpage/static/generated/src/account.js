@@ -55,7 +55,7 @@ export function queryCertifiedAccount(reader, address, minCheckpoint, earlier) {
                 return { value: { balance: 0n, nextSequence: 0n, isVerified: false, ...claims }, rank: pendingCheckpoint > 0 ? PENDING_ACCOUNT_RANK : MISSING_ACCOUNT_RANK };
             const { index: _, ...values } = await verifyAccountProof(header, address, decodeBase64(`${body.proof}`));
             await reader.certifyHeader(gateway, header, signal);
-            return { value: { ...values, isVerified: true, checkpoint, hasCurrentCheckpoint: rank === Infinity, ...claims }, rank, isRecent: !claims.isOutdated };
+            return { value: { ...values, isVerified: true, checkpoint, hasCurrentCheckpoint: isRecent(header), ...claims }, rank, isRecent: !claims.isOutdated };
         }
     });
 }
