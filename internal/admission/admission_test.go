@@ -108,3 +108,29 @@ func TestOnlyOverAThirdOfTheSampleCanStateADelay(t *testing.T) {
 		require.Zero(t, meter.GetDelays(), "silent members")
 	}
 }
+
+func TestATenthOfTheSampleCanStateOnlyTheDelayOfTheDecisions(t *testing.T) {
+	const sampleSize = 100
+	now := time.Unix(1000, 0)
+	for _, test := range []struct {
+		slowCount                    int
+		decisionDelay, expectedDelay time.Duration
+	}{
+		{slowCount: 20},
+		{slowCount: 10, decisionDelay: time.Second},
+		{slowCount: 11, decisionDelay: time.Second, expectedDelay: time.Second},
+		{slowCount: 11, decisionDelay: time.Minute, expectedDelay: 2 * time.Second},
+	} {
+		var meter Meter
+		var sample []protocol.ValidatorIndex
+		for member := range protocol.ValidatorIndex(sampleSize) {
+			if sample = append(sample, member); int(member) < test.slowCount {
+				meter.RecordStatement(now, member, 2*time.Second, 0)
+			}
+		}
+		for range windowTickCount {
+			meter.RecordTick(now, Waits{Decision: test.decisionDelay}, sample)
+		}
+		require.Equal(t, Delays{ResourceSample: test.expectedDelay}, meter.GetDelays(), "%+v", test)
+	}
+}

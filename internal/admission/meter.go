@@ -22,6 +22,11 @@ const (
 	windowTickCount = 7
 	// statementLifetime exceeds the interval between a member's refreshes.
 	statementLifetime = time.Second
+	// The faulty fifth alone cannot raise a delay that over 1/trustedShareDivisor of the sample must state.
+	trustedShareDivisor = 3
+	// Beside that fifth, 1/slackShareDivisor of slow members leaves a round too few answers. So few can be liars, and
+	// their statements count only up to the time that the decisions really lose.
+	slackShareDivisor = 10
 )
 
 // Resource names a queue.
@@ -55,6 +60,8 @@ type Waits struct {
 	Verification time.Duration
 	// Link is the time that a message between two validators spends in queues.
 	Link time.Duration
+	// Decision is the time that the rounds of a large network lose by waiting for the votes of slow members.
+	Decision time.Duration
 }
 
 // HostLoad is what the host has observed since the previous tick.
@@ -72,11 +79,11 @@ func (w Waits) GetProcessorDelay() time.Duration {
 
 // Meter measures the Delays, except that of the lanes. The zero value is ready.
 type Meter struct {
-	tickCount         int
-	processors, links [windowTickCount]time.Duration
-	statements        map[protocol.ValidatorIndex]statement
-	stated            []time.Duration // scratch space
-	delays            Delays
+	tickCount                    int
+	processors, links, decisions [windowTickCount]time.Duration
+	statements                   map[protocol.ValidatorIndex]statement
+	stated                       []time.Duration // scratch space
+	delays                       Delays
 }
 
 type statement struct {
@@ -101,16 +108,17 @@ func (m *Meter) RecordStatement(now time.Time, member protocol.ValidatorIndex, p
 func (m *Meter) RecordTick(now time.Time, waits Waits, sample []protocol.ValidatorIndex) {
 	index := m.tickCount % windowTickCount
 	m.tickCount++
-	m.processors[index], m.links[index] = waits.GetProcessorDelay(), linkWaitCount*waits.Link
+	m.processors[index], m.links[index], m.decisions[index] = waits.GetProcessorDelay(), linkWaitCount*waits.Link, waits.Decision
 	processorDelay, linkDelay := m.GetStatement()
-	m.delays = Delays{
-		ResourceLinks: max(linkDelay, m.findStatedDelay(now, sample, ResourceLinks)), ResourceSample: m.findStatedDelay(now, sample, ResourceSample),
-		ResourceProcessors: processorDelay,
-	}
+	m.sortStatements(now, sample, ResourceLinks)
+	linkDelay = max(linkDelay, m.getStatedDelay(trustedShareDivisor))
+	m.sortStatements(now, sample, ResourceSample)
+	sampleDelay := max(m.getStatedDelay(trustedShareDivisor), min(m.getStatedDelay(slackShareDivisor), findMedian(m.decisions)))
+	m.delays = Delays{ResourceLinks: linkDelay, ResourceSample: sampleDelay, ResourceProcessors: processorDelay}
 }
 
-// findStatedDelay returns the greatest delay that over a third of the sample states. So the faulty fifth alone cannot raise it.
-func (m *Meter) findStatedDelay(now time.Time, sample []protocol.ValidatorIndex, resource Resource) time.Duration {
+// sortStatements fills m.stated, which starts with an additional 0.
+func (m *Meter) sortStatements(now time.Time, sample []protocol.ValidatorIndex, resource Resource) {
 	m.stated = append(m.stated[:0], make([]time.Duration, len(sample)+1)...)
 	for index, member := range sample {
 		if latest := m.statements[member]; now.Before(latest.expiresAt) {
@@ -118,7 +126,12 @@ func (m *Meter) findStatedDelay(now time.Time, sample []protocol.ValidatorIndex,
 		}
 	}
 	slices.Sort(m.stated)
-	return m.stated[len(sample)-len(sample)/3]
+}
+
+// getStatedDelay returns the greatest delay that over 1/shareDivisor of the members of m.stated have.
+func (m *Meter) getStatedDelay(shareDivisor int) time.Duration {
+	memberCount := len(m.stated) - 1
+	return m.stated[memberCount-memberCount/shareDivisor]
 }
 
 // HasBacklog reports whether the processors had over TargetDelay at the latest two ticks. That can be a short burst, but no pause.

@@ -42,6 +42,7 @@ type Gateway interface {
 	SetBatchers(batchers []protocol.ValidatorIndex)
 	AvoidBatchers(until time.Time, isUnresponsive func(protocol.ValidatorIndex) bool)
 	ResetLane(laneIndex int)
+	RecordArrival(now time.Time, laneIndex int, batcher protocol.ValidatorIndex, paymentCount int)
 	RecordBatch(laneIndex int)
 	RecordEntries(now time.Time, payments []lane.Payment)
 	SetVerificationDelay(delay time.Duration)

@@ -88,6 +88,7 @@ func (e *Engine) parseBatch(topic broadcast.Topic, payload []byte) *lane.Sealed 
 func (e *Engine) admitBatch(now time.Time, origin protocol.ValidatorIndex, sealed *lane.Sealed) {
 	if budget := e.FindEpoch(sealed.Epoch).lanes[sealed.Lane].budget; !budget.IsOverdrawn(now) {
 		budget.Charge(now, sealed)
+		e.gateway.RecordArrival(now, sealed.Lane, origin, sealed.PaymentCount)
 		e.verifyBatch(origin, sealed)
 	}
 }

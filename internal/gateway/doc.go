@@ -16,10 +16,11 @@
 //
 //   - The lane is silent, or its batcher's statuses stop. An honest batcher seals empty batches while the other lanes
 //     are busy, so silence is a fault.
+//   - In a large network, the batches of a loaded lane pause for three rounds while the others continue (cadence.go).
 //   - The batcher censors a payment. The gateway retries in two other lanes after a timeout that follows its measured
-//     delays, is at least eight rounds in a large network,
-//     doubles while whole rounds are late, and includes its own backlog of verifications. If the retry wins,
-//     the mark lasts for about a term. Retries that lose use up a budget.
+//     delays, doubles while whole rounds are late, and includes its own backlog of verifications. In a large network the
+//     timeout is at least eight rounds, and the first retry takes one lane. If the retry wins, the mark lasts for about
+//     a term. Retries that lose use up a budget.
 //   - An entry stays undecided for that timeout, and lags the median lane by three rounds (snow/lag.go). Only such a
 //     payment gets a second entry: batchers check the lag too.
 //   - The batcher forks its chain, or gives a batch to too few validators, so that a later batch is three rounds ahead.
@@ -34,6 +35,6 @@
 // (congestion.go), which reaches its target if over a quarter of the pending payments have had no entry for three retry
 // timeouts, or for 400 ms while the lanes or the network are full. The delay of the network is added to each retry timeout.
 //
-// Blocked payments and slow rounds do not count as a queue delay. While the lanes have spare capacity, neither does a
-// payment that waits for an earlier one of its payer.
+// Blocked payments do not count as a queue delay, and slow rounds only if validators state that their processors are
+// the cause. While the lanes have spare capacity, a payment that waits for an earlier one of its payer does not count.
 package gateway

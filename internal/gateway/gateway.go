@@ -130,7 +130,7 @@ func (g *Gateway) trackSubmission(now time.Time, submission Submission) {
 		g.startTracking(tracked, candidate)
 	}
 	wasObserved := tracked.state == stateObserved
-	if tracked.submittedAt = now; wasObserved {
+	if tracked.submittedAt, tracked.isHedge = now, submission.IsLowPriority; wasObserved {
 		g.adoptObserved(now, tracked, candidate)
 	}
 	g.addRequest(now, tracked, &submission)
@@ -155,6 +155,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	g.tickCount, g.tickedAt, g.areRoundsStalled = g.tickCount+1, now, isStalled
 	g.router.addRetryBudget(retriesPerSecond * g.config.Members.CountRepresentedGateways() * elapsed.Seconds())
 	g.router.slowTickCount = max(g.router.slowTickCount-1, 0)
+	g.router.avoidPausedLanes(now)
 	g.chains.ResetChains()
 	g.retryUnconfirmedVoids(now)
 	g.lateness.overdueCount = 0

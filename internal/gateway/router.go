@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -46,6 +47,8 @@ type router struct {
 	lanes       []laneHealth
 	batchCount  int
 	medianDelay time.Duration
+	// arrivalCount counts the calls of RecordArrival.
+	arrivalCount int
 	// gatewayCount is how many gateways this one stands for. It learns as slowly as each of them.
 	gatewayCount float64
 	// roundInterval is the latest argument of SetRoundInterval.
@@ -63,10 +66,19 @@ type router struct {
 type laneHealth struct {
 	batcher      protocol.ValidatorIndex
 	avoidedUntil time.Time
+	// pausedUntil ends the mark of avoidPausedLanes.
+	pausedUntil time.Time
 	// suspectedUntil is the latest time for which AvoidBatchers has named the batcher.
 	suspectedUntil time.Time
 	lastBatch      int // router.batchCount at the lane's latest batch
 	batchTick      int // Gateway.tickCount at that batch
+	arrival        laneArrival
+}
+
+// compareMarks orders lanes by the remaining time of their marks. That of a pause only breaks ties, because a slow lane still delivers.
+func (h *laneHealth) compareMarks(now time.Time, other *laneHealth) int {
+	compareEnds := func(first, second time.Time) int { return cmp.Compare(max(first.Sub(now), 0), max(second.Sub(now), 0)) }
+	return cmp.Or(compareEnds(h.avoidedUntil, other.avoidedUntil), compareEnds(h.pausedUntil, other.pausedUntil))
 }
 
 func newRouter(laneCount int, gatewayCount float64) router {
@@ -136,6 +148,9 @@ func (g *Gateway) IsLaneIdle(laneIndex int) bool {
 	return g.router.countMissedRounds(laneIndex) >= idleRounds
 }
 
+// hasLargeNetworkRounds reports whether batches travel inside statuses, and the rounds decide them.
+func (r *router) hasLargeNetworkRounds() bool { return r.roundInterval > 0 }
+
 func (r *router) countMissedRounds(laneIndex int) int {
 	return (r.batchCount - r.lanes[laneIndex].lastBatch) / len(r.lanes)
 }
@@ -149,8 +164,8 @@ func (r *router) hasFailed(now time.Time, laneIndex int) bool {
 // isAvoided reports whether a lane has failed, or has a worse record than half of the running lanes and than enough for the load.
 // A slow network marks every lane, and the lane of a new batcher would otherwise get all payments.
 func (r *router) isAvoided(now time.Time, laneIndex int) bool {
-	avoidedUntil := r.lanes[laneIndex].avoidedUntil
-	if hasFailed := r.hasFailed(now, laneIndex); hasFailed || !now.Before(avoidedUntil) {
+	health := &r.lanes[laneIndex]
+	if hasFailed := r.hasFailed(now, laneIndex); hasFailed || health.compareMarks(now, &laneHealth{}) == 0 {
 		return hasFailed
 	}
 	runningCount, betterCount := 0, 0
@@ -158,7 +173,7 @@ func (r *router) isAvoided(now time.Time, laneIndex int) bool {
 		if r.hasFailed(now, index) {
 			continue
 		}
-		if runningCount++; r.lanes[index].avoidedUntil.Before(avoidedUntil) {
+		if runningCount++; r.lanes[index].compareMarks(now, health) < 0 {
 			betterCount++
 		}
 	}

@@ -51,6 +51,8 @@ type trackedPayment struct {
 	state paymentState
 	// isContested tells that the gateway has seen a rival of the payment.
 	isContested bool
+	// isHedge tells that the latest submission had a low priority, so another gateway has usually forwarded the payment too.
+	isHedge bool
 	admissionCharge
 	// void is nil unless a terminal has asked for one. It is nil in stateObserved.
 	void  *trackedVoid
