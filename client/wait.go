@@ -14,7 +14,7 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// maxUnmatchedCount leaves room for the received payments among those that a request lists as known.
+// maxUnmatchedCount leaves capacity for the received payments among those that a request lists as known.
 const maxUnmatchedCount = payment.MaxKnownPayments - payment.MaxSalePayments
 
 // forgedProofDelay limits the rate at which all waits check the invalid attestations of one gateway.

@@ -57,7 +57,7 @@ The quota also replaced the mark of the highest checkpoint served, which had sen
 before they are asked: with 8 of 12 down, a validator of 40 applies ten checkpoints within 1.5 s. Before, 8 of the 40 down took 2.1 s.
 
 **A failure on the way.** Requests from peers whose backup a validator is not were at first dropped without a charge. Once checkpoints stalled, every flooder
-looked like a first requester, and `TestFloodOfBundleRequestsLeavesRoomForAValidatorThatCatchesUp` failed. They are charged now.
+looked like a first requester, and `TestFloodOfBundleRequestsLeavesCapacityForAValidatorThatCatchesUp` failed. They are charged now.
 
 With all 12 providers withholding, four checkpoints took 34.5 s, because each bundle tried all of them first. Asking a backup half of the time once all
 providers have had a timeout made it 17.6 s.

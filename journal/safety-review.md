@@ -89,7 +89,7 @@ The upload limit had been divided by the validator count, to 134 KB/s at 2,000 v
 24 s. The least served peer went first, but all peers start at zero and a tie went to the oldest request. So a new request waited
 for every flooder that had had no bundle: by arithmetic 32 minutes behind 80 of them, and 2.7 hours behind 400. Its sender accepts
 the answer for 12 s. Small networks have 12 MiB/s, so no test saw it.
-`TestFloodOfBundleRequestsLeavesRoomForAValidatorThatCatchesUp` runs one validator of 2,000, and failed.
+`TestFloodOfBundleRequestsLeavesCapacityForAValidatorThatCatchesUp` runs one validator of 2,000, and failed.
 
 | Option | Verdict |
 |---|---|

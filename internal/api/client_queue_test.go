@@ -75,7 +75,7 @@ func TestReceiptFloodIsBoundedAndEndsWithItsClient(t *testing.T) {
 	})
 }
 
-// stalledAccountBackend answers no account query, and has the event loop's room for them.
+// stalledAccountBackend answers no account query, and has the event loop's capacity for them.
 type stalledAccountBackend struct {
 	*fixture
 	queryCount atomic.Int64
@@ -85,7 +85,7 @@ func (b *stalledAccountBackend) QueryAccount(AccountQuery) bool {
 	return b.queryCount.Add(1) <= maxWaitingAccounts
 }
 
-func TestAccountQueriesOfOneClientLeaveRoomForAnother(t *testing.T) {
+func TestAccountQueriesOfOneClientLeaveCapacityForAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(func(limits *config.API) { limits.QueriesPerSecond = 100_000 })
 		backend := &stalledAccountBackend{fixture: f}

@@ -20,7 +20,7 @@ const (
 type Governance interface {
 	// GetGovernance returns the state after the applied checkpoint number, or nil while the accounts are loading.
 	GetGovernance() (state *governance.State, number uint64)
-	// SubmitOperation queues a valid operation without blocking, and reports whether there was room.
+	// SubmitOperation queues a valid operation without blocking, and reports whether there was capacity.
 	SubmitOperation(encoded []byte) bool
 }
 

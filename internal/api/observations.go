@@ -18,7 +18,7 @@ const observationBit = 1 << 63
 type observation struct {
 	id      payment.ID
 	slot    *httplimit.ClientReservation
-	replies chan<- gateway.Reply // has room for the reply
+	replies chan<- gateway.Reply // has capacity for the reply
 }
 
 // observationTable holds the observations that await a reply. The zero value is ready.

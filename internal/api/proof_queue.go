@@ -24,7 +24,7 @@ type proofQueue struct {
 	totalCount int
 }
 
-// AcquirePermit waits for a permit, unless the queue has no room for account or ctx ends.
+// AcquirePermit waits for a permit, unless the queue has no capacity for account or ctx ends.
 func (q *proofQueue) AcquirePermit(ctx context.Context, account payment.Address) (release func(), isAcquired bool) {
 	if q.addCount(account, 1) && q.permits.Acquire(ctx, 1) == nil {
 		return func() {

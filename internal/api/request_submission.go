@@ -100,7 +100,7 @@ type queuedSubmission struct {
 	isCancelled *atomic.Bool
 }
 
-// queueSubmission passes submission to the event loop, if that has room. In both cases completeSubmission releases slot.
+// queueSubmission passes submission to the event loop, if that has capacity. In both cases completeSubmission releases slot.
 func (s *Server) queueSubmission(submission gateway.Submission, slot *httplimit.ClientReservation, wait time.Duration) (queued queuedSubmission, isQueued bool) {
 	now := time.Now()
 	submission.RequestID, queued.replies = s.submissions.addRequest(now, submission.Payment, slot)

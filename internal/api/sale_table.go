@@ -222,7 +222,7 @@ func (t *saleTable) getIndexedEpochs() payment.EpochRange {
 	return payment.EpochRange{First: max(t.recorded.First, t.applied.droppedNumber+1, t.restored.droppedNumber+1), Last: t.recorded.Last}
 }
 
-// RestoreSales indexes the payments of a checkpoint that precedes all indexed ones. It reports whether there was room for all.
+// RestoreSales indexes the payments of a checkpoint that precedes all indexed ones. It reports whether there was capacity for all.
 func (s *Server) RestoreSales(number uint64, applied []*lane.Payment) bool {
 	for block := range lane.PrefetchBlocks(applied) {
 		if !s.sales.recordApplied(block, &s.sales.restored, number) {

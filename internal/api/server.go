@@ -48,10 +48,10 @@ type Backend interface {
 	GetStatus() Status
 	// StartStopCheck asks the other validators without blocking. getResult is valid once done is closed.
 	StartStopCheck() (done <-chan struct{}, getResult func() StopCheck)
-	// Submit queues a submission without blocking, and reports whether there was room.
+	// Submit queues a submission without blocking, and reports whether there was capacity.
 	// Its reply arrives through Server.PublishReplies.
 	Submit(gateway.Submission) bool
-	// QueryAccount queues a query without blocking, and reports whether there was room.
+	// QueryAccount queues a query without blocking, and reports whether there was capacity.
 	QueryAccount(AccountQuery) bool
 
 	FindPayment(id payment.ID) (epoch uint64, isKnown bool)

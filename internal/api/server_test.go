@@ -109,7 +109,7 @@ func TestLedgerRoutesFollowTheInterface(t *testing.T) {
 	}
 }
 
-func TestQueryFloodLeavesRoomForPaymentsAndOtherClients(t *testing.T) {
+func TestQueryFloodLeavesCapacityForPaymentsAndOtherClients(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(func(limits *config.API) { limits.QueriesPerSecond = 10 })
 		for range 5 {
@@ -210,7 +210,7 @@ func FuzzServeHTTP(f *testing.F) {
 	})
 }
 
-func TestOpenScrapesOfOneClientLeaveRoomForAnother(t *testing.T) {
+func TestOpenScrapesOfOneClientLeaveCapacityForAnother(t *testing.T) {
 	f := newFixture(nil)
 	for range maxOpenScrapes {
 		f.scrapeQuota.Waiting.AcquireSlot(1, func() {})

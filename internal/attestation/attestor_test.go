@@ -111,7 +111,7 @@ func TestLargeNetworkHasShorterSharedPaths(t *testing.T) {
 	}
 }
 
-func TestAttestorWithoutRoomForWatchesAnswersKnownOutcomes(t *testing.T) {
+func TestAttestorWithoutCapacityForWatchesAnswersKnownOutcomes(t *testing.T) {
 	f := newFixture(t)
 	attestor, unspent := NewAttestor(f.config), f.CreatePayment(1)
 	for _, gateway := range []protocol.ValidatorIndex{5, 6} {

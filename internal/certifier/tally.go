@@ -32,7 +32,7 @@ type statementSet struct {
 // findStatement returns the offset of a member's statement, or -1.
 func (s *statementSet) findStatement(position uint8) int { return int(s.ends[position]) - 1 }
 
-// reserveStatements makes room for count statements in all.
+// reserveStatements allocates capacity for count statements in all.
 func (s *statementSet) reserveStatements(count int) {
 	s.statements = slices.Grow(s.statements, max(count-len(s.statements), 0))
 }

@@ -159,12 +159,12 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 	}
 	if isRejected := a.inFlightCount == 0 && a.overloadGap > 0 && len(a.tried) < maxTriedCount; isRejected || a.awaitsOnlyUnproven() {
 		// This request needs no budget: it is sent at most once for each gateway that becomes proven.
-		// A rejected payment gets it if the gateway may have room, because faulty ones can have taken the whole budget.
+		// A rejected payment gets it if the gateway may have capacity, because faulty ones can have taken the whole budget.
 		best := int(a.terminal.ranking[0])
 		if isRejected {
 			best = a.terminal.chooseTrialGateway(now)
 		}
-		isUsable := !isRejected && a.terminal.gateways[best].isProven || isRejected && a.terminal.mayHaveRoom(now, best)
+		isUsable := !isRejected && a.terminal.gateways[best].isProven || isRejected && a.terminal.mayHaveCapacity(now, best)
 		if isUsable && a.findTried(best) == nil && !a.isRetryHeld(now, best) {
 			requests = append(requests, a.startRequest(now, best))
 		} else {

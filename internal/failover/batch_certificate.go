@@ -15,7 +15,7 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// signatureBuffers has room for a usual certificate. Allocating it would be a third of a terminal's garbage.
+// signatureBuffers has capacity for a usual certificate. Allocating it would be a third of a terminal's garbage.
 type signatureBuffers struct {
 	all        [2 * params.MaxCommitteeSize]protocol.SignedDigest
 	statements [params.MaxCommitteeSize]protocol.SignedDigest

@@ -9,7 +9,7 @@ import (
 
 // A request uses the validators' links before a gateway can decline it, so repeated requests can displace all useful traffic.
 // Once several gateways have reported an overload, a terminal therefore repeats a payment only while it has verified as many
-// payments as it has seen payers declined or repeated. Each success makes room for two more, so a backlog drains exponentially.
+// payments as it has seen payers declined or repeated. Each success permits two more, so a backlog drains exponentially.
 // It counts payers, because gateways decline one payer's later payments until the first of them is repeated.
 // See journal/bugs/kb24-collapse-under-overload.md.
 const (
@@ -64,7 +64,7 @@ func (a *Attempt) isRetryHeld(now time.Time, gateway int) bool {
 		clear(meter.gatewayTimes)
 	}
 	return len(meter.gatewayTimes) >= min(minOverloadedGateways, len(t.gateways)) && len(meter.payerTimes) > len(meter.verifiedTimes)+1 &&
-		(t.areLinksFull() || !t.mayHaveRoom(now, gateway) && !a.isBudgetedFailover(now, gateway))
+		(t.areLinksFull() || !t.mayHaveCapacity(now, gateway) && !a.isBudgetedFailover(now, gateway))
 }
 
 // isBudgetedFailover reports whether the budget pays for a request to a gateway without a report, while no silence suggests full links.
@@ -111,9 +111,9 @@ func (t *Terminal) areLinksFull() bool {
 	return len(t.overload.slowTimes) >= min(minOverloadedGateways, len(t.gateways))
 }
 
-// mayHaveRoom reports whether only other gateways have reported an overload, while gateway has no open request or has just delivered
+// mayHaveCapacity reports whether only other gateways have reported an overload, while gateway has no open request or has just delivered
 // an outcome promptly. So faulty gateways cannot keep a terminal from the others.
-func (t *Terminal) mayHaveRoom(now time.Time, gateway int) bool {
+func (t *Terminal) mayHaveCapacity(now time.Time, gateway int) bool {
 	_, hasReported := t.overload.gatewayTimes[gateway]
 	_, hasRequest := t.findOldestUnanswered(now, gateway)
 	return len(t.overload.gatewayTimes) > 0 && !hasReported && (!hasRequest || now.Sub(t.gateways[gateway].promptTime) <= 2*retryDelay)
@@ -123,7 +123,7 @@ func (t *Terminal) mayHaveRoom(now time.Time, gateway int) bool {
 // next two while the best has never answered, because it can be down.
 func (t *Terminal) chooseTrialGateway(now time.Time) int {
 	for _, gateway := range t.GetBestGateways(coldFanout) {
-		if !t.gateways[gateway].answerTime.IsZero() || len(t.overload.slowTimes) > 0 || t.mayHaveRoom(now, gateway) {
+		if !t.gateways[gateway].answerTime.IsZero() || len(t.overload.slowTimes) > 0 || t.mayHaveCapacity(now, gateway) {
 			return gateway
 		}
 	}

@@ -48,7 +48,7 @@ func computeStepInterval(sampleSize int) time.Duration {
 	return max(minStepInterval, time.Duration(sampleSize)*time.Second/MaxStatusesPerSecond)
 }
 
-// HasInterimSteps reports whether the budget of statuses leaves room for steps between the ticks.
+// HasInterimSteps reports whether the budget of statuses leaves capacity for steps between the ticks.
 func (t Timing) HasInterimSteps(sampleSize int) bool {
 	return !t.HasFixedRounds && 2*computeStepInterval(sampleSize) <= t.Tick
 }

@@ -104,7 +104,7 @@ func TestGatewayKeepsTheLowestSequenceNumbersOfAPayer(t *testing.T) {
 	require.Zero(t, f.CountTracked()+len(f.payers)+len(f.exemptions)+f.pendingCount)
 }
 
-func TestOnePayerLeavesBlockedRoomForThePoorest(t *testing.T) {
+func TestOnePayerLeavesBlockedCapacityForThePoorest(t *testing.T) {
 	f := newFixture(t)
 	for wallet := range uint64(validatortest.WalletCount - 1) {
 		f.DecidePayment(0, f.CreatePayment(1+wallet, validatortest.SetAmount(genesis.TestWalletBalance-2)))
@@ -125,7 +125,7 @@ func TestPaymentsThatBecomeBlockedCannotFillTheGateway(t *testing.T) {
 	require.False(t, f.isNewPaymentDeclined())
 }
 
-func TestExpiredVoidsTakeOnlyTheRoomOfTheirPriority(t *testing.T) {
+func TestExpiredVoidsTakeOnlyTheCapacityOfTheirPriority(t *testing.T) {
 	f := newFixture(t)
 	f.runFor(time.Second)
 	template := f.CreatePayment(1, f.setLifetime(0))

@@ -69,7 +69,7 @@ func TestSlowEntriesBelowThePeakLoadCauseNoDecline(t *testing.T) {
 	f := newFixture(t)
 	f.submitBacklog(2 * minOverdueCount)
 	if f.runFor(2 * overdueTime); f.isNewPaymentDeclined() {
-		t.Errorf("a payment is declined although the lanes have room and the others have waited for only %v", 2*overdueTime)
+		t.Errorf("a payment is declined although the lanes have capacity and the others have waited for only %v", 2*overdueTime)
 	}
 }
 

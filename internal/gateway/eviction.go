@@ -66,7 +66,7 @@ func (g *Gateway) evictBlocked(tracked *trackedPayment, overload Overload) {
 	}
 }
 
-// evictBelow declines one payment to make room for added, and reports whether there was one. Whatever the balances,
+// evictBelow declines one payment to free capacity for added, and reports whether there was one. Whatever the balances,
 // a payment or void that can get an entry ranks above the blocked ones.
 func (g *Gateway) evictBelow(added *trackedPayment, priority payerchain.Priority) bool {
 	candidate, limit := added.candidate, payerchain.Priority(payerchain.PriorityCount)

@@ -11,7 +11,7 @@ import (
 	"voltra.dev/voltra/internal/validatortest"
 )
 
-func TestRivalsInThePayersWindowNeedBlockedRoom(t *testing.T) {
+func TestRivalsInThePayersWindowNeedBlockedCapacity(t *testing.T) {
 	for name, hasVoids := range map[string]bool{"payments": false, "cancelled payments": true} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -49,7 +49,7 @@ func (f *fixture) submitPoorSeries(walletCount uint64, submit func(*lane.Payment
 	}
 }
 
-func TestCancelledSeriesOfPoorPayersLeaveRoomForARicherOne(t *testing.T) {
+func TestCancelledSeriesOfPoorPayersLeaveCapacityForARicherOne(t *testing.T) {
 	f := newFixture(t)
 	early := f.CreatePayment(10, validatortest.SetSequence(5))
 	f.submitPayment(early)

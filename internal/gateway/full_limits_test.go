@@ -34,7 +34,7 @@ func TestFundedPaymentEvictsTheBlockedOneOfARicherPayer(t *testing.T) {
 	require.Equal(t, maxTrackedPayments, f.controller.countQueued(payerchain.PriorityBlocked+1))
 }
 
-func TestRivalsOfAFewEqualPayersLeaveBlockedRoom(t *testing.T) {
+func TestRivalsOfAFewEqualPayersLeaveBlockedCapacity(t *testing.T) {
 	f := newFixture(t)
 	f.DecidePayment(0, f.CreatePayment(1, validatortest.SetAmount(genesis.TestWalletBalance-1)))
 	poorNext := f.CreatePayment(1, validatortest.SetSequence(1))
@@ -69,7 +69,7 @@ func TestFewRichAccountsCannotFillTheExemptions(t *testing.T) {
 	f := newFixture(t)
 	template := f.CreatePayment(2)
 	fillExemptions := func(payer payment.Address) {
-		for index := range int64(4) { // The first rival can be forwarded or take the other room.
+		for index := range int64(4) { // The first rival can be forwarded or take the other capacity.
 			rival := func(offset int64) *lane.Payment {
 				return f.derivePayment(template, f.setLifetime(1000+3*index+offset), validatortest.SetAmount(genesis.TestWalletBalance), func(fields *payment.Payment) { fields.Payer = payer })
 			}

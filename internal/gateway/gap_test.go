@@ -115,7 +115,7 @@ func (f *fixture) submitCopies(template *lane.Payment, edit func(spend *lane.Pay
 	}
 }
 
-func TestPaymentsThatCannotApplyLeaveRoomForOthers(t *testing.T) {
+func TestPaymentsThatCannotApplyLeaveCapacityForOthers(t *testing.T) {
 	for name, edit := range map[string]func(*lane.Payment, int){
 		"gap":            func(spend *lane.Payment, index int) { spend.Sequence = 1 + uint64(index) },
 		"rivals":         func(*lane.Payment, int) {},

@@ -67,7 +67,7 @@ func TestHeldRequestsHideNoDeclineOrGapAndBlockNoVoid(t *testing.T) {
 	require.Equal(t, 1, voidCount)
 }
 
-func TestHeldRequestsForSettledPaymentsLeaveRoomForOthers(t *testing.T) {
+func TestHeldRequestsForSettledPaymentsLeaveCapacityForOthers(t *testing.T) {
 	f := newFixture(t)
 	final := f.CreatePayment(1)
 	f.DecidePayment(0, final)

@@ -2,7 +2,7 @@ package gateway
 
 import "voltra.dev/voltra/internal/payerchain"
 
-// hasReserve reports whether the reserve has room for a payment that higher priorities keep from the limit.
+// hasReserve reports whether the reserve has capacity for a payment that higher priorities keep from the limit.
 func (c *admissionController) hasReserve(priority payerchain.Priority) bool {
 	lowerCount := c.countQueued(payerchain.PriorityBlocked+1) - c.countQueued(priority+1)
 	return float64(max(c.reserveCount, lowerCount)) < c.Limit/payerchain.ReserveDivisor

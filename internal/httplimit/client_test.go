@@ -39,7 +39,7 @@ func TestOnlyTrustedProxiesNameTheClient(t *testing.T) {
 	}
 }
 
-func TestFloodingClientsLeaveRoomForAnother(t *testing.T) {
+func TestFloodingClientsLeaveCapacityForAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const floodingCount, limit = 9, 1000
 		limited, admittedCount := NewQuota(limit, limit, 50), 0

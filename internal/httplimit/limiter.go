@@ -37,7 +37,7 @@ type Config struct {
 	SharedBodyPath string
 	// ServeAdmitted serves a request that is within the memory limits.
 	ServeAdmitted http.HandlerFunc
-	// RejectRequest answers a request that is beyond them. It must write a body only if canSend reports room for it.
+	// RejectRequest answers a request that is beyond them. It must write a body only if canSend reports capacity for it.
 	RejectRequest func(writer http.ResponseWriter, request *http.Request, canSend func(bodyBytes int) bool)
 	// IsDeferrableQuery selects the GET requests that are rejected over HTTP/2 while the gateway declines payments for the processors.
 	IsDeferrableQuery func(path string) bool

@@ -70,7 +70,7 @@ func TestDisconnectionReleasesParkedResponses(t *testing.T) {
 	})
 }
 
-func TestWaitsThatEndTogetherLeaveRoomForTheNextQuery(t *testing.T) {
+func TestWaitsThatEndTogetherLeaveCapacityForTheNextQuery(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := newFixture(nil).servePipes(t, 100)
 		waiting, second := server.connectFrameClient(1, 1<<16), server.connectFrameClient(1, 1<<16)

@@ -91,7 +91,7 @@ func (c *createdKeys) findOffset(key *payment.Address) (uint32, bool) {
 	return c.index.findOffset(lane.HashAddress(key), func(offset uint32) bool { return c.getKey(offset) == *key })
 }
 
-// growArrays makes room in groups and levels for count keys.
+// growArrays allocates capacity in groups and levels for count keys.
 func (c *createdKeys) growArrays(count int) {
 	for group := c.count / keysPerChunk / chunksPerGroup; group*chunksPerGroup*keysPerChunk < count; group++ {
 		if c.groups[group] == nil {

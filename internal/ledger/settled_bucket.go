@@ -108,7 +108,7 @@ func (a *settledArrays) locateRequest(id *payment.RequestID) (firstSlot int, tag
 	return int(requestHash>>32) & (len(a.slots) - 1), uint32(requestHash) &^ positionMask
 }
 
-// reserveRecord makes room for one record. Its work does not depend on the size of the bucket.
+// reserveRecord allocates capacity for one record. Its work does not depend on the size of the bucket.
 func (b *settledBucket) reserveRecord() {
 	capacity := cap(b.records)
 	freeCount := capacity - len(b.records)

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// levelCount is the fixed height of every tree. It has room for 2^32 accounts or keys. Because a
+	// levelCount is the fixed height of every tree. It has capacity for 2^32 accounts or keys. Because a
 	// verifier knows the level of each page, the hashes need no prefix that separates leaves from inner pages.
 	levelCount = 11
 	// A chunk is a subtree with chunkLevelCount levels: the unit of an image.

@@ -132,7 +132,7 @@ func (n *node) setStore(store *storage.Store, keys *ledger.State) {
 	n.store, n.storeKeys = store, keys
 }
 
-// offerValue sends value if channel has room, and reports whether it did.
+// offerValue sends value if channel has capacity, and reports whether it did.
 func offerValue[T any](channel chan<- T, value T) bool {
 	select {
 	case channel <- value:

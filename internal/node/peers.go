@@ -54,7 +54,7 @@ func (n *node) GetGovernance() (state *governance.State, number uint64) {
 	return state, number
 }
 
-// SubmitOperation queues an operation that governance.State.ApplyOperation has accepted, and reports whether there was room.
+// SubmitOperation queues an operation that governance.State.ApplyOperation has accepted, and reports whether there was capacity.
 func (n *node) SubmitOperation(encoded []byte) bool {
 	select {
 	case n.operations <- encoded:

@@ -33,7 +33,7 @@ type wakeUps struct {
 	twoThreadCores float64
 }
 
-// chooseWakeUps uses fewer threads if the sample is the whole network, whose rounds fit a tick with room to spare.
+// chooseWakeUps uses fewer threads if the sample is the whole network, whose rounds fit a tick with spare time.
 // In a larger network a datagram arrives in every millisecond, so readInterval alone determines the number of wake-ups.
 func chooseWakeUps(parameters params.Parameters) wakeUps {
 	if (fastpath.Timing{Tick: replica.GetDefaultTiming(parameters.SampleSize).Tick}).HasInterimSteps(parameters.SampleSize) { // No step waits for a tick.

@@ -156,7 +156,7 @@ func TestGrowingLanesTakeTurnsWithTheirHashes(t *testing.T) {
 	}
 }
 
-func TestDecisionNeedsNoRoomOnceItsLastRoundIsSent(t *testing.T) {
+func TestDecisionNeedsNoCapacityOnceItsLastRoundIsSent(t *testing.T) {
 	for _, sendsLastRound := range []bool{false, true} {
 		f := newFixture(t)
 		f.addLosingBatch(0, 2)
@@ -166,10 +166,10 @@ func TestDecisionNeedsNoRoomOnceItsLastRoundIsSent(t *testing.T) {
 		}
 		f.deliverAnswers(10, batch, testBeta-1, loser)
 		if isOmitted := f.BuildStatus(StatusHeader{}, 0).Lanes[0].Claims[0].Confidence == None; isOmitted != sendsLastRound {
-			t.Fatalf("with sendsLastRound %t, a status without room has isOmitted %t", sendsLastRound, isOmitted)
+			t.Fatalf("with sendsLastRound %t, a status without capacity has isOmitted %t", sendsLastRound, isOmitted)
 		}
 		if confidence := f.BuildStatus(StatusHeader{}, 900).Lanes[0].Claims[0].Confidence; confidence != testBeta {
-			t.Fatalf("a status with room claims confidence %d, expected %d", confidence, testBeta)
+			t.Fatalf("a status with capacity claims confidence %d, expected %d", confidence, testBeta)
 		}
 	}
 }

@@ -19,7 +19,7 @@ func (f *fixture) isCoveredBy(status *Status) bool {
 }
 
 // A reader counts a status although it has lost the RepeatTicks before it.
-func TestStatusesWithoutRoomForADecisionStillShowItsLock(t *testing.T) {
+func TestStatusesWithoutCapacityForADecisionStillShowItsLock(t *testing.T) {
 	sender := newFixture(t)
 	sender.addLosingBatch(0, 2)
 	batch, loser := sender.epochs[1].batches[0].Batch, Exception{Index: 1, Confidence: None}

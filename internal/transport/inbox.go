@@ -41,7 +41,7 @@ func (i *inbox) measureOccupancy() (datagrams, total float64) {
 	return max(batchShare, float64(i.datagramBytes)/maxInboxBytes), max(batchShare, float64(i.datagramBytes+i.streamBytes)/maxInboxBytes)
 }
 
-// pushBatch reports whether the channel had room for batch.
+// pushBatch reports whether the channel had capacity for batch.
 func (i *inbox) pushBatch(batch []Received, isStreamed bool) bool {
 	size := 0
 	for _, message := range batch {

@@ -28,7 +28,7 @@ type Stats struct {
 	HandshakeCount uint64 `json:"handshake_count"`
 	// SendDropCount counts messages that were invalid, met a full queue or had no session or stream in time.
 	SendDropCount uint64 `json:"send_drop_count"`
-	// SendErrorCount counts datagrams that the socket or the link emulation had no room or route for.
+	// SendErrorCount counts datagrams that the socket or the link emulation had no capacity or route for.
 	SendErrorCount uint64 `json:"send_error_count"`
 	// ReceiveDropCount counts messages that were dropped because the consumer of Receive was slow.
 	ReceiveDropCount   uint64 `json:"receive_drop_count"`

@@ -201,7 +201,7 @@ func (s *streams) receiveMessage(lifetime context.Context, connection net.Conn, 
 	return s.deliverMessage(lifetime, held, Received{From: remote.index, Payload: slices.Concat(records...)})
 }
 
-// deliverMessage waits for room in the inbox, which delays the next read and so the sender.
+// deliverMessage waits for capacity in the inbox, which delays the next read and so the sender.
 func (s *streams) deliverMessage(lifetime context.Context, held *reservation, message Received) error {
 	s.counters.received[message.Payload[0]].addMessage(len(message.Payload))
 	for {

@@ -11,4 +11,4 @@ A next sequence number now takes its exemption first, so no payment behind a gap
 
 **Cost.** More blocked payments can get a late 429.
 
-**Tests.** `TestRivalsOfAFewEqualPayersLeaveBlockedRoom`, `TestFewRichAccountsCannotFillTheExemptions`.
+**Tests.** `TestRivalsOfAFewEqualPayersLeaveBlockedCapacity`, `TestFewRichAccountsCannotFillTheExemptions`.

@@ -10,4 +10,4 @@
 
 **Cost.** Up to 1,024 more watches for each gateway.
 
-**Test.** `TestAttestorWithoutRoomForWatchesAnswersKnownOutcomes`.
+**Test.** `TestAttestorWithoutCapacityForWatchesAnswersKnownOutcomes`.

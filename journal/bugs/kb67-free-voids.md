@@ -11,4 +11,4 @@ and each tick drops those behind a gap and then the lowest priorities. An expire
 
 **Cost.** A full queue is sorted once a tick, and can hold 4,096 voids between ticks.
 
-**Tests.** `TestVoidBehindAGapIsForwardedOnceForEachGapLength`, `TestFullVoidQueueKeepsTheVoidsThatCanApply`, `TestExpiredVoidsTakeOnlyTheRoomOfTheirPriority`.
+**Tests.** `TestVoidBehindAGapIsForwardedOnceForEachGapLength`, `TestFullVoidQueueKeepsTheVoidsThatCanApply`, `TestExpiredVoidsTakeOnlyTheCapacityOfTheirPriority`.

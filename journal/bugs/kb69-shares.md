@@ -8,7 +8,7 @@
 | 16 addresses take all waiting slots | Each took half of the rest and kept it | A client preempts the one that has the most | `TestClientsThatArriveInTurnGetEqualWaitingSlots`, `TestPreemptedSubmissionIsPendingAndEndsInTheGateway` |
 | A connection with a held request is displaced before idle ones | The table knew only of input | It knows the running handlers, also among clients with equal counts | `TestBusyConnectionIsDisplacedAfterIdleOnes` |
 | A flooding address shuts out one in 1,024 others | Clients shared 1,024 table rows | Tables by a seeded hash of 64 bits | `TestClientsDoNotShareALimit` |
-| Account queries of one client can fill the event loop's room for them | No share | Slots with shares | `TestAccountQueriesOfOneClientLeaveRoomForAnother` |
+| Account queries of one client can fill the event loop's room for them | No share | Slots with shares | `TestAccountQueriesOfOneClientLeaveCapacityForAnother` |
 
 A preempted submission keeps its slot until the gateway has ended the request at its next tick, so the slots still bound the gateway's requests, at 5/4 of the limit.
 

@@ -112,7 +112,7 @@ export class Attempt<T> {
     const isStranded = isRejected || (isOverdue && !requests.some(([gateway]) => ranking.isProven(gateway)));
     if (!isStranded || this.#retryMillis.size >= MAX_TRIED_COUNT) return Infinity;
     const best = isRejected ? ranking.chooseTrialGateway(now) : ranking.gateways[0]!;
-    const isUsable = isRejected ? ranking.mayHaveRoom(best, now) : ranking.isProven(best);
+    const isUsable = isRejected ? ranking.mayHaveCapacity(best, now) : ranking.isProven(best);
     if (!isUsable || this.#retryMillis.has(best) || ranking.isRetryHeld(best, now, [], this.#options.paymentId)) return now + RETRY_DELAY_MILLIS;
     // This request needs no budget: it is sent at most once for each gateway that becomes proven.
     this.#startRequest(best, now, deadline);

@@ -93,18 +93,18 @@ export class Ranking {
     // The budget and the reserve still pay for leaving the reporters, unless a silence suggests full links.
     const hasBalance = this.#mayCharge(this.#requestBalance, paymentId) || this.#mayTakeReserve(awaitedGateways, nowMillis, paymentId);
     if (hasBalance && this.overload.isReportedOnlyByOthers(gateway) && !this.#suspectsFullLinks(nowMillis)) return false;
-    return this.overload.isRetryHeld(nowMillis, () => this.#isAnyGatewaySilent(nowMillis)) && (this.overload.areLinksFull(nowMillis) || !this.mayHaveRoom(gateway, nowMillis));
+    return this.overload.isRetryHeld(nowMillis, () => this.#isAnyGatewaySilent(nowMillis)) && (this.overload.areLinksFull(nowMillis) || !this.mayHaveCapacity(gateway, nowMillis));
   }
 
   /** Reports whether only other gateways have reported an overload, while gateway has no open request or has just delivered an outcome promptly. */
-  mayHaveRoom(gateway: string, nowMillis: number): boolean {
+  mayHaveCapacity(gateway: string, nowMillis: number): boolean {
     const isPrompt = nowMillis - (this.#promptMillis.get(gateway) ?? -Infinity) <= MAX_PROMPT_AGE_MILLIS;
     return this.overload.isReportedOnlyByOthers(gateway) && (isPrompt || !this.#unanswered.get(gateway)?.length);
   }
 
   /** Returns the gateway for a rejected payment without a budget: the best one, or one of the next two while the best has never answered. */
   chooseTrialGateway(nowMillis: number): string {
-    const isSelected = (gateway: string) => this.#answerMillis.has(gateway) || this.overload.hasSlowReport(nowMillis) || this.mayHaveRoom(gateway, nowMillis);
+    const isSelected = (gateway: string) => this.#answerMillis.has(gateway) || this.overload.hasSlowReport(nowMillis) || this.mayHaveCapacity(gateway, nowMillis);
     return this.gateways.slice(0, 3).find(isSelected) ?? this.gateways[0]!;
   }
 

@@ -52,7 +52,7 @@ test("the polls of a wait follow Retry-After within their limits", () => {
   }
 });
 
-test("each verified retry makes room for two more", () => {
+test("each verified retry permits two more", () => {
   const meter = new OverloadMeter(1);
   meter.recordFailure(0);
   meter.recordOverload("first", "gateway", 0);

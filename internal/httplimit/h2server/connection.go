@@ -71,7 +71,7 @@ type connection struct {
 	// initialSendWindow is the client's SETTINGS_INITIAL_WINDOW_SIZE.
 	sendWindow, initialSendWindow int
 	// These hold each *stream with unsent output, by what it waits for.
-	awaitingRoom, awaitingConnectionWindow, awaitingStreamWindow list.List
+	awaitingCapacity, awaitingConnectionWindow, awaitingStreamWindow list.List
 }
 
 func newConnection(server *Server, socket net.Conn, input io.Reader) *connection {
@@ -185,7 +185,7 @@ func (c *connection) reserveBuffers(frameBytes int, hasContinuation bool) error 
 
 // isReadable reports whether the next frame may be read. Otherwise requests stay in the socket, where they need no memory and can still be intercepted.
 func (c *connection) isReadable() bool {
-	return c.startingBytes <= maxStartingBytes && c.output.hasRoom()
+	return c.startingBytes <= maxStartingBytes && c.output.hasCapacity()
 }
 
 // handleFrame and the following methods require the mutex, unless they lock it.

@@ -9,7 +9,7 @@ import (
 const (
 	// chunkBytes is the size of one write to the socket, and of the largest TLS record.
 	chunkBytes = 16 << 10
-	// The output has room up to unreservedBytes, which baseBufferBytes covers, or with a reservation up to maxQueuedBytes.
+	// The output has capacity up to unreservedBytes, which baseBufferBytes covers, or with a reservation up to maxQueuedBytes.
 	unreservedBytes, maxQueuedBytes = 8 << 10, 64 << 10
 )
 
@@ -26,7 +26,7 @@ type outputBuffer struct {
 	isEnlarged bool
 }
 
-// Write implements io.Writer. It ignores the room.
+// Write implements io.Writer. It ignores the capacity.
 func (b *outputBuffer) Write(data []byte) (int, error) {
 	b.queuedBytes += len(data)
 	for rest := data; len(rest) > 0; {
@@ -40,14 +40,14 @@ func (b *outputBuffer) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (b *outputBuffer) hasRoom() bool {
+func (b *outputBuffer) hasCapacity() bool {
 	if b.queuedBytes >= unreservedBytes && !b.isEnlarged {
 		b.isEnlarged = b.changeReservation(maxQueuedBytes)
 	}
 	return b.queuedBytes < unreservedBytes || b.isEnlarged && b.queuedBytes < maxQueuedBytes
 }
 
-// changeReservation reports whether there was room for change further bytes.
+// changeReservation reports whether there was capacity for change further bytes.
 func (b *outputBuffer) changeReservation(change int) bool {
 	isGranted := b.limits.ReserveOutput(b.reservedBytes + change)
 	if isGranted {
@@ -111,8 +111,8 @@ func (c *connection) exchangeChunk(written []byte) (next []byte) {
 
 // resumeStreams continues the streams that wait for the connection, oldest first. It requires the mutex.
 func (c *connection) resumeStreams() {
-	for c.output.hasRoom() {
-		next := c.awaitingRoom.Front()
+	for c.output.hasCapacity() {
+		next := c.awaitingCapacity.Front()
 		if c.sendWindow > 0 && c.awaitingConnectionWindow.Len() > 0 {
 			next = c.awaitingConnectionWindow.Front()
 		}

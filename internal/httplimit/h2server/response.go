@@ -54,7 +54,7 @@ func (s *stream) sendResponse(response *Response, request *http2.MetaHeadersFram
 	c.restartIdleTimer()
 }
 
-// canSend reports whether the windows have room for byteCount bytes.
+// canSend reports whether the windows have capacity for byteCount bytes.
 func (s *stream) canSend(byteCount int) bool {
 	return byteCount <= min(s.getSendWindow(), s.connection.sendWindow)
 }
@@ -63,7 +63,7 @@ func (s *stream) canSend(byteCount int) bool {
 type Stream interface {
 	// ResetStream fails the reads and writes of the handler, and ends the context of its request.
 	ResetStream()
-	// CanSend reports whether the client's windows have room for a body of byteCount bytes.
+	// CanSend reports whether the client's windows have capacity for a body of byteCount bytes.
 	CanSend(byteCount int) bool
 }
 

@@ -35,7 +35,7 @@ type Limits interface {
 	ReleaseHeaderBlock()
 	// ReserveBuffers precedes each rise of byteCount, the memory that the connection keeps until its end. An error ends it.
 	ReserveBuffers(byteCount int) error
-	// ReserveOutput sets the further memory of unsent responses to byteCount, and reports whether there was room. A decrease must succeed.
+	// ReserveOutput sets the further memory of unsent responses to byteCount, and reports whether there was capacity. A decrease must succeed.
 	ReserveOutput(byteCount int) bool
 	// InterceptRequest returns the answer to a request that must not reach the handler, or nil. It must not retain request.
 	InterceptRequest(request *http2.MetaHeadersFrame) *Response

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxDataFrameBytes bounds the buffer of the framer, and the output beyond the room.
+	// maxDataFrameBytes bounds the buffer of the framer, and the output beyond the capacity.
 	maxDataFrameBytes = 4 << 10
 	// A part of a body with at most maxParkedBytes can wait without its handler. Its stream then takes parkedStreamBytes.
 	maxParkedBytes, parkedStreamBytes = 16 << 10, 512
@@ -52,15 +52,15 @@ type stream struct {
 
 func (s *stream) getSendWindow() int { return s.connection.initialSendWindow + s.sendCredit }
 
-// sendOutput encodes as much of the output as the room and the windows allow, and queues the stream for the rest.
+// sendOutput encodes as much of the output as the capacity and the windows allow, and queues the stream for the rest.
 func (s *stream) sendOutput() {
 	c := s.connection
 	s.setQueue(nil)
 	hasEnded := false
 	for s.header != nil || len(s.unsent) > 0 {
 		switch {
-		case !c.output.hasRoom():
-			s.setQueue(&c.awaitingRoom)
+		case !c.output.hasCapacity():
+			s.setQueue(&c.awaitingCapacity)
 			return
 		case s.header != nil:
 			hasEnded = s.isEnding && len(s.unsent) == 0

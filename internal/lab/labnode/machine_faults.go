@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// fullDiskFileBytes leaves room for the process's log, which the limit also covers.
+	// fullDiskFileBytes leaves capacity for the process's log, which the limit also covers.
 	fullDiskFileBytes = 64 << 10
 	// floodRequestCount requests of each kind go to each peer in each tick.
 	floodRequestCount = 16

@@ -129,7 +129,7 @@ type generator struct {
 	// resultReported wakes the scheduler of a source that needs results.
 	resultReported chan struct{}
 
-	// completions has room for every payment in flight, so that no submission waits for a lock.
+	// completions has capacity for every payment in flight, so that no submission waits for a lock.
 	completions chan *completion
 	// slots holds one value for each payment in flight.
 	slots    chan struct{}

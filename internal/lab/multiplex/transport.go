@@ -267,7 +267,7 @@ func (t *Transport) runEvents(events []*event) {
 	}
 }
 
-// getConnection returns the first connection to host that has room, and drops those that have failed.
+// getConnection returns the first connection to host that has capacity, and drops those that have failed.
 func (t *Transport) getConnection(host string) *connection {
 	connections := slices.DeleteFunc(t.connections[host], func(current *connection) bool { return current.lifetime.Err() != nil })
 	index := slices.IndexFunc(connections, func(current *connection) bool { return current.openCount.Load() < preferredStreamCount })

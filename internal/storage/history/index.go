@@ -86,7 +86,7 @@ func (x *keyIndex) findFreeSlot(table []uint32, hash uint32) (slot uint32, match
 	return slot, matchCount
 }
 
-// prepareGeneration returns the newest generation, which has room for at least one payment.
+// prepareGeneration returns the newest generation, which has capacity for at least one payment.
 func (x *keyIndex) prepareGeneration() *generation {
 	count := len(x.generations)
 	if count > 0 && x.generations[count-1].paymentCount < x.generationPayments {

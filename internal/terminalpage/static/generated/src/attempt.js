@@ -84,7 +84,7 @@ export class Attempt {
         if (!isStranded || this.#retryMillis.size >= MAX_TRIED_COUNT)
             return Infinity;
         const best = isRejected ? ranking.chooseTrialGateway(now) : ranking.gateways[0];
-        const isUsable = isRejected ? ranking.mayHaveRoom(best, now) : ranking.isProven(best);
+        const isUsable = isRejected ? ranking.mayHaveCapacity(best, now) : ranking.isProven(best);
         if (!isUsable || this.#retryMillis.has(best) || ranking.isRetryHeld(best, now, [], this.#options.paymentId))
             return now + RETRY_DELAY_MILLIS;
         this.#startRequest(best, now, deadline);

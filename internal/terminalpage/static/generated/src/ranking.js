@@ -70,14 +70,14 @@ export class Ranking {
         const hasBalance = this.#mayCharge(this.#requestBalance, paymentId) || this.#mayTakeReserve(awaitedGateways, nowMillis, paymentId);
         if (hasBalance && this.overload.isReportedOnlyByOthers(gateway) && !this.#suspectsFullLinks(nowMillis))
             return false;
-        return this.overload.isRetryHeld(nowMillis, () => this.#isAnyGatewaySilent(nowMillis)) && (this.overload.areLinksFull(nowMillis) || !this.mayHaveRoom(gateway, nowMillis));
+        return this.overload.isRetryHeld(nowMillis, () => this.#isAnyGatewaySilent(nowMillis)) && (this.overload.areLinksFull(nowMillis) || !this.mayHaveCapacity(gateway, nowMillis));
     }
-    mayHaveRoom(gateway, nowMillis) {
+    mayHaveCapacity(gateway, nowMillis) {
         const isPrompt = nowMillis - (this.#promptMillis.get(gateway) ?? -Infinity) <= MAX_PROMPT_AGE_MILLIS;
         return this.overload.isReportedOnlyByOthers(gateway) && (isPrompt || !this.#unanswered.get(gateway)?.length);
     }
     chooseTrialGateway(nowMillis) {
-        const isSelected = (gateway) => this.#answerMillis.has(gateway) || this.overload.hasSlowReport(nowMillis) || this.mayHaveRoom(gateway, nowMillis);
+        const isSelected = (gateway) => this.#answerMillis.has(gateway) || this.overload.hasSlowReport(nowMillis) || this.mayHaveCapacity(gateway, nowMillis);
         return this.gateways.slice(0, 3).find(isSelected) ?? this.gateways[0];
     }
     recordOutcome(gateway, sendMillis, nowMillis) {
