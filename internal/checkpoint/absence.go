@@ -99,5 +99,5 @@ func (c *Coordinator) tickTimer(now time.Time) {
 	if c.report != nil && !c.isEnvelopeSeen[view] && c.config.Sample.IsOutage() {
 		earlyBy = c.voter.GetTimeout(view) / 2
 	}
-	c.voter.Tick(now, earlyBy-stepCount*c.getQueueAllowance())
+	c.voter.Tick(now, earlyBy)
 }

@@ -49,8 +49,6 @@ type Sample interface {
 	ProbePeer(peer protocol.ValidatorIndex, timeout time.Duration) (isSilent bool)
 	// IsCatchingUp reports whether peer is a member whose statuses are several checkpoints behind.
 	IsCatchingUp(peer protocol.ValidatorIndex) bool
-	// GetQueueDelay returns the time that the queues of over a third of the members add to a payment. A step of a view passes about as many queues.
-	GetQueueDelay() time.Duration
 	// HasQuorumApplied reports whether a quorum's share of the members has applied Config.Previous.
 	HasQuorumApplied() bool
 	// IsSubscriber reports whether this validator is in the sample of peer.

@@ -26,8 +26,6 @@
 // for a proposal, and skips the first leader if the last proposal has a report of the second leader and none of the
 // first.
 //
-// In a congestion, each of the three steps of a view also gets the queue delay that over a third of the sample states, up to 1.5 s.
-//
 // A timeout ends no voting: the leader of the current view goes on until a later leader has proposed. The second and
 // third leaders hold back their proposals while each step of an earlier view takes less time than its envelope took.
 //

@@ -118,7 +118,6 @@ func (n *testNetwork) requireBundles(timeout time.Duration) time.Duration {
 
 // testSample implements Sample. Its members are also the subscribers, and nil stands for all validators.
 type testSample struct {
-	queueDelay                   time.Duration
 	isCatchingUp, isQuorumBehind bool
 	suspectedDuration            time.Duration
 	silentShare                  float64
@@ -142,8 +141,6 @@ func (s testSample) GetSuspectedDuration(protocol.ValidatorIndex) time.Duration 
 }
 
 func (s testSample) IsCatchingUp(protocol.ValidatorIndex) bool { return s.isCatchingUp }
-
-func (s testSample) GetQueueDelay() time.Duration { return s.queueDelay }
 
 func (s testSample) HasQuorumApplied() bool { return !s.isQuorumBehind }
 

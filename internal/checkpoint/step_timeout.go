@@ -8,8 +8,6 @@ import (
 // A view has three steps, which end with its proposal, its lock and its certificate. A scheduled view also times out if one step is late.
 // An early timeout costs little: the votes of a view stay valid until the next leader has proposed, so both leaders work in parallel.
 
-const stepCount = 3
-
 // Durations describes the view of a certificate, as this validator saw it. Zero means unknown.
 type Durations struct {
 	View, LongestStep time.Duration
@@ -34,11 +32,6 @@ func (c *Coordinator) getStepTimeout(view uint32) time.Duration {
 	return max(2*c.config.PreviousDurations.LongestStep, c.config.ViewTimeout/4) * time.Duration(2+view) / 2
 }
 
-// getQueueAllowance returns the further time for each step in a congestion, in which another leader would be as slow, and need all reports again.
-func (c *Coordinator) getQueueAllowance() time.Duration {
-	return min(c.config.Sample.GetQueueDelay(), c.config.ViewTimeout)
-}
-
 // isStepLate is false after the scheduled views, so liveness depends on the view timeout alone.
 // It is also false in a recovery, whose leaders wait for the reports and approvals of survivors.
 func (c *Coordinator) isStepLate(now time.Time) bool {
@@ -54,7 +47,7 @@ func (c *Coordinator) isStepLate(now time.Time) bool {
 		c.quorumAppliedAt = now
 	}
 	stepStart := slices.MaxFunc([]time.Time{c.quorumAppliedAt, c.proposedAt, c.lockedAt}, time.Time.Compare)
-	return min(now.Sub(stepStart), c.voter.MeasureView(now, view)) >= c.getStepTimeout(view)+c.getQueueAllowance()
+	return min(now.Sub(stepStart), c.voter.MeasureView(now, view)) >= c.getStepTimeout(view)
 }
 
 // isEarlierViewProgressing reports whether the leader of view must hold back its proposal, which would end the votes of an earlier view.

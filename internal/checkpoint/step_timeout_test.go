@@ -37,16 +37,6 @@ func TestOnlyScheduledViewsHaveAStepTimeout(t *testing.T) {
 	}
 }
 
-func TestEachStepGetsTheQueueDelayOfTheSampleUpToALimit(t *testing.T) {
-	for queueDelay, allowance := range map[time.Duration]time.Duration{testStepDuration: testStepDuration, time.Hour: testViewTimeout} {
-		n, c := startMeasuredCoordinator(t)
-		c.config.Sample = testSample{queueDelay: queueDelay}
-		require.Equal(t, 2*testStepDuration+allowance, n.measureTimeout(c))
-		c.AdvanceToView(n.now, scheduledLeaderCount)
-		require.Equal(t, c.voter.GetTimeout(scheduledLeaderCount)+stepCount*allowance, n.measureTimeout(c))
-	}
-}
-
 func TestProposalRestartsTheStepTimeout(t *testing.T) {
 	n, c := startMeasuredCoordinator(t)
 	proposal, err := n.verifyDraft(n.buildDraft(make([]Report, n.members.Parameters.Quorum), nil))
