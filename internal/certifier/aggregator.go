@@ -110,13 +110,17 @@ func (c *Certifier) answerRequests(now time.Time, state *laneState, subject *bat
 	if len(batch.statements) < c.rule.Threshold || !slices.ContainsFunc(batch.waiting[firstOffset:], hasCovered) {
 		return
 	}
-	c.verifyStatements(state, batch)
+	open := batch.waiting[firstOffset:]
+	answers := batch.selectAnswers(open, c.rule.Threshold)
+	for !c.verifyStatements(state, batch, answers) {
+		answers = batch.selectAnswers(open, c.rule.Threshold)
+	}
 	c.answers.Renew(now)
 	var selections []positionSet
 	var recipients [][]protocol.ValidatorIndex
-	for offset := range batch.waiting[firstOffset:] {
-		waiting := &batch.waiting[firstOffset+offset]
-		selected := batch.selectAnswer(&waiting.request, c.rule.Threshold)
+	for offset, selected := range answers {
+		waiting := &open[offset]
+		waiting.indexes = slices.DeleteFunc(waiting.indexes, isCovered)
 		if selected == (positionSet{}) {
 			continue
 		}
@@ -137,38 +141,50 @@ func (c *Certifier) answerRequests(now time.Time, state *laneState, subject *bat
 	}
 }
 
-// selectAnswer removes the covered entries from open, and returns their signers that the gateway lacks.
-func (a *aggregation) selectAnswer(open *request, threshold int) (selected positionSet) {
-	hasOrdinary := false
-	open.indexes = slices.DeleteFunc(open.indexes, func(index uint16) bool {
-		if a.countSigners(index) < threshold {
-			return false
-		}
-		// The entries that no statement excludes have the same signers.
-		if isOrdinary := a.excludedCounts[index] == 0; !isOrdinary || !hasOrdinary {
-			a.selectSigners(&selected, index, threshold)
-			hasOrdinary = hasOrdinary || isOrdinary
-		}
-		return true
-	})
-	for index := range selected {
-		selected[index] &^= open.held[index]
+// selectAnswers returns, for each of requests, the signers of its covered entries that the gateway lacks.
+func (a *aggregation) selectAnswers(requests []waitingRequest, threshold int) []positionSet {
+	var ordinary positionSet // the signers of each entry that no statement excludes
+	for offset := range min(threshold, len(a.statements)) {
+		ordinary.addPosition(a.statements[offset].Position)
 	}
-	return selected
+	answers := make([]positionSet, len(requests))
+	for offset := range requests {
+		selected := &answers[offset]
+		for _, index := range requests[offset].indexes {
+			switch signerCount := a.countSigners(index); {
+			case signerCount < threshold:
+			case signerCount == len(a.statements):
+				selected.addPositions(&ordinary)
+			default:
+				a.selectSigners(selected, index, threshold)
+			}
+		}
+		for index := range selected {
+			selected[index] &^= requests[offset].held[index]
+		}
+	}
+	return answers
 }
 
-// verifyStatements leaves only valid statements, so that a gateway can blame the aggregator for an invalid one.
-func (c *Certifier) verifyStatements(state *laneState, batch *aggregation) {
+// verifyStatements reports whether the statements of answers are valid, and otherwise removes those of the forgers.
+// So a gateway can blame the aggregator for an invalid one. A statement that no answer needs is never verified.
+func (c *Certifier) verifyStatements(state *laneState, batch *aggregation, answers []positionSet) (areValid bool) {
+	var needed positionSet
+	for offset := range answers {
+		needed.addPositions(&answers[offset])
+	}
 	var unverified []protocol.SignedDigest
 	for offset := range batch.statements {
-		if statement := &batch.statements[offset]; !statement.isVerified {
+		if statement := &batch.statements[offset]; !statement.isVerified && needed.hasPosition(statement.Position) {
 			unverified, statement.isVerified = append(unverified, statement.getSignedDigest(state.committee)), true
 		}
 	}
-	if len(unverified) > 0 && !protocol.VerifyStrictly(c.config.Keyring, unverified...) {
-		for _, signed := range unverified {
-			c.hasForged[signed.Signer] = c.hasForged[signed.Signer] || !protocol.VerifyStrictly(c.config.Keyring, signed)
-		}
-		batch.removeStatements(func(statement *signedStatement) bool { return c.hasForged[state.committee[statement.Position]] })
+	if len(unverified) == 0 || protocol.VerifyStrictly(c.config.Keyring, unverified...) {
+		return true
 	}
+	for _, signed := range unverified {
+		c.hasForged[signed.Signer] = c.hasForged[signed.Signer] || !protocol.VerifyStrictly(c.config.Keyring, signed)
+	}
+	batch.removeStatements(func(statement *signedStatement) bool { return c.hasForged[state.committee[statement.Position]] })
+	return false
 }

@@ -47,6 +47,17 @@ func TestGatewayVerifiesAllDatagramsOfItsAnswersInOneJob(t *testing.T) {
 	require.Equal(t, 1, n.completedCount)
 }
 
+func TestAggregatorVerifiesOnlyTheStatementsThatItSends(t *testing.T) {
+	n := newNetwork(t)
+	ticket := n.addBatch(3)[0]
+	n.runRound() // The whole committee signs before the request.
+	n.countRounds(ticket)
+	aggregator := n.certifiers[n.askedAggregators[0]]
+	statements := aggregator.findLane(n.getLane().laneKey).aggregations[ticket.batch.subject].statements
+	require.Len(t, statements, aggregator.rule.Size)
+	require.Len(t, slices.DeleteFunc(statements, func(statement signedStatement) bool { return !statement.isVerified }), aggregator.rule.Threshold)
+}
+
 func TestEntryIsCertifiedOnlyOnceAThresholdHoldsItFinal(t *testing.T) {
 	n := newNetwork(t)
 	tickets := n.addBatch(10)

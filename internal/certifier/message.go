@@ -17,6 +17,12 @@ type positionSet [params.MaxCommitteeSize / 8]byte
 
 func (s *positionSet) addPosition(position uint8) { s[position/8] |= 1 << (position % 8) }
 
+func (s *positionSet) addPositions(other *positionSet) {
+	for index := range s {
+		s[index] |= other[index]
+	}
+}
+
 func (s *positionSet) hasPosition(position uint8) bool { return s[position/8]>>(position%8)&1 == 1 }
 
 func (s *positionSet) countPositions() (count int) {
