@@ -49,12 +49,12 @@ func injectCombined(r *run) {
 			})
 		},
 		func(takeFares, captureFares func(func())) { // The restored disk precedes the upgrade, the admission and the departure.
-			r.stopRetired()
 			var backup string
 			r.exemptFromLatency(0, func() {
 				takeFares(func() {
 					backup = r.backUpDisk(restored)
 					r.upgradeMembers(versions, max(1, r.options.ValidatorCount/8))
+					r.stopRetired()
 					r.admitValidators(1)
 					r.applyOperations(governance.KindLeave, nil, leaving)
 				})
