@@ -10,7 +10,6 @@ import (
 )
 
 // explainRefusal sets the result of a voucher whose capture is refused, unless proven accounts allow another capture.
-// The journal can be incomplete, so a register that forbids the voucher proves no loss: its own capture can have set it.
 // The register is read after the balance, so it reflects every capture that has lowered that balance.
 func (d *depot) explainRefusal(ctx context.Context, fare *Fare, capture *Capture, minCheckpoint uint64) error {
 	voucher := &fare.Voucher.Voucher
@@ -22,6 +21,15 @@ func (d *depot) explainRefusal(ctx context.Context, fare *Fare, capture *Capture
 	if err != nil {
 		return err
 	}
+	if classifyRefusal(capture, voucher, account, register, time.Now()); capture.Status == CaptureUnattributed {
+		return d.recoverCapture(ctx, fare, capture)
+	}
+	return nil
+}
+
+// classifyRefusal leaves capture unchanged if the voucher can be captured. The journal can be incomplete,
+// so a register that forbids the voucher proves no loss: its own capture can have set it.
+func classifyRefusal(capture *Capture, voucher *payment.Voucher, account, register Account, now time.Time) {
 	// From the expiry on, an honest owner releases the balance and uses the register again.
 	precedesExpiry := func(proven Account) bool {
 		return proven.Checkpoint.Cutoff.Add(checkpointTimeMargin).Unix() < int64(voucher.ExpiresAt)
@@ -30,13 +38,11 @@ func (d *depot) explainRefusal(ctx context.Context, fare *Fare, capture *Capture
 	case !voucher.IsCapturable(register.NextSequence):
 		capture.Status = CaptureUnattributed
 		capture.IsOwnerDishonest = register.NextSequence>>payment.VouchersPerRegister != voucher.ExpiresAt && precedesExpiry(register)
-		return d.recoverCapture(ctx, fare, capture)
-	case max(time.Now().Unix(), account.Checkpoint.Cutoff.Unix()) >= int64(voucher.ExpiresAt):
+	case max(now.Unix(), account.Checkpoint.Cutoff.Unix()) >= int64(voucher.ExpiresAt):
 		capture.Status, capture.Loss = CaptureLost, LossExpired
 	case account.Balance < capture.Amount:
 		capture.Status, capture.Loss, capture.IsOwnerDishonest = CaptureLost, LossUnfunded, precedesExpiry(account)
 	}
-	return nil
 }
 
 // recoverCapture adds the voucher's final capture to the journal if a gateway proves one. Finding none proves nothing.

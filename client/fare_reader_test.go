@@ -2,7 +2,6 @@ package client
 
 import (
 	"encoding/json"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -184,43 +183,6 @@ func TestFileOfAnotherKindIsRejectedAndStaysUnchanged(t *testing.T) {
 		after, err := os.ReadFile(test.path)
 		require.NoError(t, err)
 		require.Equal(t, before, after)
-	}
-}
-
-func TestDepotCapturesOneFareOfAVoucherAndReportsFurtherExits(t *testing.T) {
-	voucher := signFare(0, 800, 1000).Voucher
-	createFare := func(fareType FareType, amount uint64) Fare {
-		return Fare{Type: fareType, Amount: amount, Voucher: voucher, TapID: payment.Reference{byte(amount)}}
-	}
-	single, hold, near, far := createFare(FareSingle, 800), createFare(FareHold, 800), createFare(FareCompletion, 100), createFare(FareCompletion, 275)
-	for _, test := range []struct {
-		fares             []Fare
-		journaled         *Fare
-		capturesOpenHolds bool
-		expected          string
-	}{
-		{[]Fare{hold}, nil, false, "open 800;"},
-		{[]Fare{far}, nil, false, "open 275;"},
-		{[]Fare{hold}, nil, true, "unknown 800;"},
-		{[]Fare{far, hold, hold, far}, nil, false, "unknown 275;"},
-		{[]Fare{near, far, hold, near}, nil, false, "unknown 275;lost second_exit 100;"},
-		{[]Fare{far, single}, nil, false, "unknown 800;lost second_exit 275;"},
-		{[]Fare{hold, near}, &near, false, "unknown 100;"},
-		{[]Fare{far}, &near, false, "unknown 100;lost second_exit 275;"},
-		{[]Fare{near}, &single, false, "unknown 800;lost second_exit 100;"},
-		{[]Fare{far}, &hold, false, "unknown 800;"},
-		{[]Fare{createFare(FareSingle, 801)}, nil, false, "lost invalid 801;"},
-	} {
-		d := &depot{network: fareNetwork, key: transportKey}
-		if fare := test.journaled; fare != nil {
-			d.records = map[payment.Voucher]journalRecord{voucher.Voucher: {Payment: transportKey.SignCapture(fareNetwork, &voucher.Voucher, fare.Amount, 9), Type: fare.Type, TapID: fare.TapID}}
-		}
-		_, captures := d.mergeFares(test.fares, test.capturesOpenHolds)
-		var results string
-		for _, capture := range captures {
-			results += fmt.Sprintf("%s %d;", strings.TrimSpace(string(capture.Status)+" "+string(capture.Loss)), capture.Amount)
-		}
-		require.Equal(t, test.expected, results)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/failover"
@@ -72,9 +71,8 @@ func (c *Client) readAccountOrAbsence(ctx context.Context, address payment.Addre
 	}
 	ctx, cancel := c.limitContext(ctx)
 	defer cancel()
-	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(c.config.Gateways))))
-	requiredCount := min(distinctCount, c.config.Network.state.Load().GetLatest().Parameters.FaultyCount+1)
-	reporting, cause := map[string]bool{}, error(nil)
+	requiredCount := min(len(c.config.Gateways), c.config.Network.state.Load().GetLatest().Parameters.FaultyCount+1)
+	reportCount, cause := 0, error(nil)
 	for answer := range queryWithFanout(ctx, c, requiredCount, func(gateway string) (Account, error) {
 		response, err := c.awaitAccountProof(ctx, gateway, address, minCheckpoint)
 		if err != nil {
@@ -85,11 +83,11 @@ func (c *Client) readAccountOrAbsence(ctx context.Context, address payment.Addre
 	}) {
 		if answer.err != nil {
 			cause = chooseCause(cause, answer.err)
-		} else if reporting[answer.value.Gateway] = true; answer.value.IsVerified || len(reporting) == requiredCount {
+		} else if reportCount++; answer.value.IsVerified || reportCount == requiredCount {
 			return answer.value, nil
 		}
 	}
-	return Account{}, errors.Join(fmt.Errorf("%w: %d gateways report that account %s does not exist, expected %d", ErrUnproven, len(reporting), address, requiredCount), cause)
+	return Account{}, errors.Join(fmt.Errorf("%w: %d gateways report that account %s does not exist, expected %d", ErrUnproven, reportCount, address, requiredCount), cause)
 }
 
 // GetReserve returns the proven balance and deadline of a reserve, in a checkpoint of at least minCheckpoint. Zero values have no proof.

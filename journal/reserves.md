@@ -71,6 +71,11 @@ The scenario `retail` passes with the seeds 1 and 2 at 10 validators, and with s
 - A batcher's prediction took a lock's amount from the balance, although a lock pays the reserve itself. An owner's stream of locks for the whole balance then delayed a capture from 0.3 to 0.9 s in a test of 100 locks a second, with one payment per decision. The prediction now keeps the amount.
 - The request ID omits the nonce, so two vouchers with one reference and amount give `duplicate` for the second. The depot treats that as not captured, and signs again with a later last epoch.
 
+## TypeScript
+
+The TypeScript SDK has the same calls, over a `WalletStorage`. It stores the JSON of the Go SDK's reserve file and journal, and not a format of its own, so a devnet test hands both back and forth between it and the commands.
+The decisions of a depot are pure functions in both SDKs, and `testdata/depot_vectors.json` holds their cases. The bytes of locks, captures, releases and key records are those of `reserve_vectors.json`.
+
 ## Repeated steps
 
 A model's check found three faults in the calls that take several steps. Tests: `client/account_steps_test.go`.

@@ -1,11 +1,11 @@
 // Account reads and their proofs. client/account.go does the same, and docs/formats/snapshot.md has the bytes.
 import { decodeAddress } from "./address.js";
 import { type Bytes, computeHash, decodeBase64, encodeHex, encodeText } from "./bytes.js";
-import { type CheckpointReader, POLL_INTERVAL_MILLIS, awaitCertified, isRecent, rankHeader } from "./checkpoint.js";
+import { type CheckpointReader, POLL_INTERVAL_MILLIS, isRecent, rankHeader } from "./checkpoint.js";
 import { type Checkpoint, type Header, decodeHeader } from "./header.js";
 import { requireThat } from "./reader.js";
 import { waitMillis } from "./http.js";
-import { type NetworkCheck, fetchBody } from "./query.js";
+import { type NetworkCheck, type RankedValue, fetchBody } from "./query.js";
 import { parseUint64 } from "./values.js";
 
 export interface Account {
@@ -21,6 +21,8 @@ export interface Account {
   gateway: string;
   /** checkpoint is within 13 s of the device's clock. While the time floor lags, no further gateway has proven a later one. */
   hasCurrentCheckpoint?: boolean;
+  /** The permanent index of a verified account. */
+  index?: number;
 }
 
 const ACCOUNTS_DOMAIN = encodeText("voltra/accounts/1");
@@ -58,28 +60,31 @@ export async function verifyAccountProof(header: Header, address: string, proof:
   return { index, balance: values.getBigUint64(0, true), nextSequence: values.getBigUint64(8, true) };
 }
 
-/** It also waits for earlier.pendingCheckpoint, unless the gateway that has claimed it withdraws the claim. */
-export function queryCertifiedAccount(reader: CheckpointReader, address: string, minCheckpoint: number, earlier?: Account): Promise<Account> {
-  const [lowestNumber, awaitedNumber] = [Math.max(minCheckpoint, reader.roots.highestNumber, reader.roots.network.firstHeaderNumber), earlier?.pendingCheckpoint ?? 0];
-  return reader.queryGateways<Account>(async (gateway, signal) => {
-    for (let minNumber = Math.max(lowestNumber, gateway === earlier?.gateway ? 0 : awaitedNumber); ; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
-      const body = await awaitCertified(`${gateway}/v1/accounts/${address}/proof?min_checkpoint=${minNumber}`, signal);
-      const header = await decodeHeader(reader.roots.network, `${body.header}`);
-      const { checkpoint } = header;
-      requireThat(checkpoint.number >= minNumber, `header has the number ${checkpoint.number}, expected at least ${minNumber}`);
-      const claimedNumber = Number.isSafeInteger(body.pending_checkpoint) ? Math.max(body.pending_checkpoint as number, 0) : 0;
-      if (claimedNumber > 0 && checkpoint.number < awaitedNumber) {
-        minNumber = checkpoint.number + 1;
-        continue;
-      }
-      const [pendingCheckpoint, rank] = [earlier ? 0 : Math.min(claimedNumber, checkpoint.number + MAX_PENDING_DISTANCE), rankHeader(header)];
-      const claims = { isOutdated: pendingCheckpoint > 0 || !isRecent(header), pendingCheckpoint, gateway };
-      if (!body.proof) return { value: { balance: 0n, nextSequence: 0n, isVerified: false, ...claims }, rank: pendingCheckpoint > 0 ? PENDING_ACCOUNT_RANK : MISSING_ACCOUNT_RANK };
-      const { index: _, ...values } = await verifyAccountProof(header, address, decodeBase64(`${body.proof}`));
-      await reader.certifyHeader(gateway, header, signal);
-      return { value: { ...values, isVerified: true, checkpoint, hasCurrentCheckpoint: isRecent(header), ...claims }, rank, isRecent: !claims.isOutdated };
+/** Asks one gateway. It also waits for earlier.pendingCheckpoint, unless the gateway that has claimed it withdraws the claim. */
+export async function queryAccountAt(reader: CheckpointReader, gateway: string, address: string, minCheckpoint: number, earlier: Account | undefined, signal: AbortSignal): Promise<RankedValue<Account>> {
+  const awaitedNumber = earlier?.pendingCheckpoint ?? 0;
+  for (let minNumber = Math.max(minCheckpoint, gateway === earlier?.gateway ? 0 : awaitedNumber); ; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
+    const body = await reader.awaitCertified(gateway, `/v1/accounts/${address}/proof?min_checkpoint=${minNumber}`, signal);
+    const header = await decodeHeader(reader.roots.network, `${body.header}`);
+    const { checkpoint } = header;
+    requireThat(checkpoint.number >= minNumber, `header has the number ${checkpoint.number}, expected at least ${minNumber}`);
+    const claimedNumber = Number.isSafeInteger(body.pending_checkpoint) ? Math.max(body.pending_checkpoint as number, 0) : 0;
+    if (claimedNumber > 0 && checkpoint.number < awaitedNumber) {
+      minNumber = checkpoint.number + 1;
+      continue;
     }
-  });
+    const [pendingCheckpoint, rank] = [earlier ? 0 : Math.min(claimedNumber, checkpoint.number + MAX_PENDING_DISTANCE), rankHeader(header)];
+    const claims = { isOutdated: pendingCheckpoint > 0 || !isRecent(header), pendingCheckpoint, gateway };
+    if (!body.proof) return { value: { balance: 0n, nextSequence: 0n, isVerified: false, ...claims }, rank: pendingCheckpoint > 0 ? PENDING_ACCOUNT_RANK : MISSING_ACCOUNT_RANK };
+    const values = await verifyAccountProof(header, address, decodeBase64(`${body.proof}`));
+    await reader.certifyHeader(gateway, header, signal);
+    return { value: { ...values, isVerified: true, checkpoint, hasCurrentCheckpoint: isRecent(header), ...claims }, rank, isRecent: !claims.isOutdated };
+  }
+}
+
+export function queryCertifiedAccount(reader: CheckpointReader, address: string, minCheckpoint: number, earlier?: Account): Promise<Account> {
+  const lowestNumber = Math.max(minCheckpoint, reader.roots.highestNumber, reader.roots.network.firstHeaderNumber);
+  return reader.queryGateways((gateway, signal) => queryAccountAt(reader, gateway, address, lowestNumber, earlier, signal));
 }
 
 export async function queryAccount(reader: CheckpointReader, address: string): Promise<Account> {

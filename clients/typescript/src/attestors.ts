@@ -61,7 +61,7 @@ export class Attestors {
   /** On a slow link it asks for no batch certificate, because attestations are a quarter smaller. */
   #formatProofQuery({ validators }: Order): string {
     const attestors = `&attestors=${encodeAttestors(validators.slice(0, chooseAttestorCounts(validators.length)[1]))}`;
-    return this.link.isSlow() ? attestors : `${attestors}&certificate_clock=${Math.max(0, Math.floor(Date.now() / 1000))}`;
+    return this.link.hasSlowBody() ? attestors : `${attestors}&certificate_clock=${Math.max(0, Math.floor(Date.now() / 1000))}`;
   }
 
   #isCurrent({ configuration }: Order): boolean {

@@ -1,7 +1,7 @@
 // Begins a sale after a position that validators attest with a nonce (R24). client/sale_start.go does the same.
 import { encodeAddress } from "./address.js";
 import { encodeText } from "./bytes.js";
-import { type CheckpointReader, POLL_INTERVAL_MILLIS, awaitCertified } from "./checkpoint.js";
+import { type CheckpointReader, POLL_INTERVAL_MILLIS } from "./checkpoint.js";
 import { decodeHeader } from "./header.js";
 import { fetchJson, sanitizeCode, waitMillis } from "./http.js";
 import { type Payment, computePaymentId, createReference, formatPayment } from "./payment.js";
@@ -34,7 +34,7 @@ export function beginSale(context: SubmissionContext, reader: CheckpointReader):
   const probe = { payer: PROBE_PAYER, sequence: 0n, payee: PROBE_PAYER, amount: 1n, expiresAt: 0, reference: createReference() };
   return reader.queryGateways(async (gateway, signal) => {
     const checkpoint = (await fetchPosition(context, gateway, probe, signal)) + LIVE_EPOCH_COUNT;
-    const body = await awaitCertified(`${gateway}/v1/checkpoints/${checkpoint}/proof?header_only=true`, signal);
+    const body = await reader.awaitCertified(gateway, `/v1/checkpoints/${checkpoint}/proof?header_only=true`, signal);
     const header = await decodeHeader(context.network, `${body.header}`);
     requireThat(header.checkpoint.number === checkpoint, `header has the number ${header.checkpoint.number}, expected ${checkpoint}`);
     await reader.certifyHeader(gateway, header, signal);

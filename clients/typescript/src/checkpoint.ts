@@ -2,9 +2,9 @@
 import { decodeBase64 } from "./bytes.js";
 import { type Header, decodeHeader } from "./header.js";
 import { requireThat } from "./reader.js";
-import { checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
+import { checkTimeout, getBody, runWithTimeout, waitMillis } from "./http.js";
 import type { Network } from "./network.js";
-import { type RankedValue, fetchBody, queryPreferred } from "./query.js";
+import { type RankedValue, queryPreferred } from "./query.js";
 import type { Updater } from "./updates.js";
 
 /** The age by the device's clock up to which a certified checkpoint needs no answer of a further gateway: the default timeout and the clock tolerance. */
@@ -18,15 +18,17 @@ export class CertifiedRoots {
   highestNumber = 0;
   readonly #roots = new Map<string, { isVerified: boolean; lastFetch?: Promise<unknown> }>();
 
-  constructor(readonly network: Network, private readonly updater: Updater) {}
+  constructor(readonly network: Network, readonly updater: Updater) {}
 
-  /** Verifies the certificate of header, unless the client has done so. A concurrent fetch gets concurrentMillis, because its gateway can stall. */
-  async certifyCheckpoint(gateway: string, header: Header, concurrentMillis: number, signal: AbortSignal): Promise<void> {
+  /** Verifies the certificate of header, unless the client has done so. A concurrent fetch gets a third of remainingMillis, or on a slow link its whole transfer if that fits. */
+  async certifyCheckpoint(gateway: string, header: Header, remainingMillis: number, signal: AbortSignal): Promise<void> {
     const { checkpoint } = header;
     const root = this.#roots.get(checkpoint.snapshotRoot) ?? { isVerified: false };
     if (root.isVerified) return;
     if (this.#roots.size === MAX_CACHED_ROOT_COUNT) this.#roots.clear();
     this.#roots.set(checkpoint.snapshotRoot, root);
+    const [{ link }, concurrentMillis] = [this.updater, Math.min(remainingMillis / 3, MAX_CHECKPOINT_AGE_MILLIS)];
+    const transferMillis = link.getTransferMillis(this.network.chain.latest.quorum);
     const fetchCertificate = async (previousFetch?: Promise<unknown>) => {
       if (previousFetch) await Promise.race([previousFetch, waitMillis(concurrentMillis, signal)]);
       if (root.isVerified) return;
@@ -35,6 +37,8 @@ export class CertifiedRoots {
       this.network.recordHeader(header);
       [root.isVerified, this.highestNumber] = [true, Math.max(this.highestNumber, checkpoint.number)];
     };
+    // Other gateways can name other checkpoints.
+    if (transferMillis > 0) return link.runInTurn(Math.max(concurrentMillis, transferMillis < remainingMillis ? transferMillis : 0), signal, fetchCertificate);
     const fetched = fetchCertificate(root.lastFetch);
     root.lastFetch = fetched.catch(() => {}); // The caller gets the failure.
     return fetched;
@@ -51,16 +55,6 @@ export function isRecent(header: Header): boolean {
   return rankHeader(header) === Infinity || Math.abs(Date.now() - header.timeMillis) <= MAX_CHECKPOINT_AGE_MILLIS;
 }
 
-/** Polls url while its checkpoint is not certified yet. */
-export async function awaitCertified(url: string, signal: AbortSignal): Promise<Record<string, unknown>> {
-  for (;;) {
-    const { status, body } = await fetchJson(url, signal);
-    if (status === 200) return body;
-    if (body.code === "checkpoint_not_found") await waitMillis(POLL_INTERVAL_MILLIS, signal);
-    if (body.code !== "checkpoint_not_found" || signal.aborted) throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
-  }
-}
-
 /** The queries of one call, which share its timeout. */
 export class CheckpointReader {
   readonly #startMillis = performance.now();
@@ -74,15 +68,25 @@ export class CheckpointReader {
     return runWithTimeout(this.#getRemainingMillis(), this.signal, (signal) => queryPreferred(this.gateways, fallbackMillis, signal, (gateway) => fetchValue(gateway, signal)));
   }
 
+  /** Polls path while its checkpoint is not certified yet. */
+  async awaitCertified(gateway: string, path: string, signal: AbortSignal): Promise<Record<string, unknown>> {
+    for (;;) {
+      const response = await this.roots.updater.link.fetchJson(gateway, path, signal);
+      if (response.body.code === "checkpoint_not_found") await waitMillis(POLL_INTERVAL_MILLIS, signal);
+      if (response.body.code !== "checkpoint_not_found" || signal.aborted) return getBody(response);
+    }
+  }
+
   certifyHeader(gateway: string, header: Header, signal: AbortSignal): Promise<void> {
-    return this.roots.certifyCheckpoint(gateway, header, Math.min(this.#getRemainingMillis() / 3, MAX_CHECKPOINT_AGE_MILLIS), signal);
+    return this.roots.certifyCheckpoint(gateway, header, this.#getRemainingMillis(), signal);
   }
 
   /** Returns the verified header of the checkpoint with that number, or of the newest certified one. */
   getHeader(number?: number): Promise<Header> {
+    const path = `/v1/checkpoints/${number ?? "latest"}/proof?header_only=true`;
     return this.queryGateways(async (gateway, signal) => {
       for (; ; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
-        const body = await (number === undefined ? awaitCertified : fetchBody)(`${gateway}/v1/checkpoints/${number ?? "latest"}/proof?header_only=true`, signal);
+        const body = await (number === undefined ? this.awaitCertified(gateway, path, signal) : this.roots.updater.link.fetchJson(gateway, path, signal).then(getBody));
         const header = await decodeHeader(this.roots.network, `${body.header}`);
         if (number === undefined && header.checkpoint.number < this.roots.network.firstHeaderNumber) continue; // The next certificate is the first of the new validators.
         requireThat(number === undefined || header.checkpoint.number === number, `header has the number ${header.checkpoint.number}, expected ${number}`);

@@ -4,14 +4,16 @@ import { Attestors } from "./attestors.js";
 import { type BatchEntry, type BatchOptions, submitBatch } from "./batch.js";
 import { beginSale } from "./begin_sale.js";
 import { type Bytes, decodeHex, encodeHex } from "./bytes.js";
+import { runCertifiedCall } from "./certified_call.js";
 import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
 import { OutcomeUnknownError } from "./errors.js";
+import type { Fare } from "./fare_reader.js";
 import type { Checkpoint } from "./header.js";
 import { ArchiveReader, MAX_HISTORY_COUNT, followHistory } from "./history.js";
 import type { History } from "./history_proof.js";
 import { runWithTimeout } from "./http.js";
 import type { Network } from "./network.js";
-import { type Sale, type SignedPayment, checkSale, computePaymentId } from "./payment.js";
+import { type Key, type Sale, type SignedPayment, checkSale, computePaymentId } from "./payment.js";
 import { LinkMeter, MAX_SMALL_VALIDATOR_COUNT } from "./slow_link.js";
 import { NetworkCheck, queryReceipt } from "./query.js";
 import { MAX_LIFETIME_EPOCHS, MAX_RANGED_LIFETIME_SECONDS, computeLastEpoch } from "./ranged.js";
@@ -21,10 +23,14 @@ import type { Receipt } from "./receipt.js";
 import { type Refund, type RefundService, describeRefund, postRefund } from "./refund.js";
 import { awaitRequestClosed, checkUnpaid } from "./renewal.js";
 import type { PaymentRequest } from "./request.js";
+import { type ReserveAccount, endorseReserve, readReserve, releaseReserve } from "./reserve/account.js";
+import { CAPTURE_TIMEOUT_MILLIS, type Capture, type DepotOptions, captureFares } from "./reserve/depot.js";
+import { type ReserveOptions, ReserveWallet } from "./reserve/wallet.js";
 import type { SaleStart } from "./sale_start.js";
 import { DEFAULT_TIMEOUT_MILLIS, type Result, Submission, type SubmissionContext, type SubmitOptions } from "./submission.js";
 import { Updater, fetchUpdates } from "./updates.js";
 import { type CancelAuthority, formatAuthorizedVoid } from "./void.js";
+import type { Reserve } from "./voucher.js";
 import { type PartialPaymentList, SaleWait, type WaitHistory, type WatchOptions } from "./wait.js";
 import { Collector } from "./wait_collector.js";
 import { ClaimVerifier, type ReceivedPayment, SLICE_MILLIS, SaleReader } from "./wait_request.js";
@@ -71,6 +77,34 @@ export class Client {
   /** Returns the wallet of options.key, which stores its payments in options.storage. It sends no request. */
   openWallet(options: WalletOptions): Promise<Wallet> {
     return Wallet.open(this.#context, options);
+  }
+
+  /** Returns the owner's side of the reserve of options.key for options.operator. It sends no request. */
+  openReserve(options: ReserveOptions): Promise<ReserveWallet> {
+    return ReserveWallet.open(this.#context, options);
+  }
+
+  /** Returns the proven balance and deadline of a reserve. Zero values have no proof. The default timeout of this call and the next two is a minute. */
+  getReserve(reserve: Reserve, options: WaitOptions = {}): Promise<ReserveAccount> {
+    return runCertifiedCall(this.#context, options, (call) => readReserve(call, reserve));
+  }
+
+  /** Signs with key what certified checkpoints prove about a reserve. The readers of the operator must trust that key. It throws a ReserveError. */
+  endorseReserve(key: Key, reserve: Reserve, options: WaitOptions = {}): Promise<string> {
+    return runCertifiedCall(this.#context, options, (call) => endorseReserve(call, key, reserve));
+  }
+
+  /** Pays the balance of a reserve back to its owner, whose key is key. It ends like submitPayment, or with a ReserveError. */
+  releaseReserve(key: Key, reserve: Reserve, options: WaitOptions = {}): Promise<Result & { payment: SignedPayment }> {
+    return runCertifiedCall(this.#context, options, (call) => releaseReserve(call, key, reserve));
+  }
+
+  /**
+   * Captures the vouchers of fares, which can come from any readers, in any order and any number of times. It returns one result for each voucher,
+   * and one for each second exit. A loss takes about 20 s, and the default timeout is 10 minutes. It throws only for a malformed fare or journal.
+   */
+  captureFares(fares: readonly Fare[], { timeoutMillis = CAPTURE_TIMEOUT_MILLIS, signal, ...depot }: DepotOptions & WaitOptions): Promise<Capture[]> {
+    return runCertifiedCall(this.#context, { timeoutMillis, signal }, (call) => captureFares(call, depot, fares));
   }
 
   /**

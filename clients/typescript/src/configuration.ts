@@ -62,14 +62,14 @@ export class Configuration {
   readonly validatorCount: number;
   readonly #thresholds: readonly Threshold[];
   readonly #listedThresholds: readonly Threshold[];
-  readonly #quorum: number | undefined;
+  readonly quorum: number | undefined;
   readonly #importedKeys: Promise<CryptoKey>[] = [];
   /** Recent and running signature checks. One root covers many outcomes, which arrive together. */
   readonly #signatureChecks = new Map<string, Promise<boolean>>();
 
   constructor(readonly networkId: Bytes, readonly number: number, readonly firstEpoch: number, readonly publicKeys: readonly Bytes[], { quorum, thresholds }: Rules) {
     this.validatorCount = publicKeys.length;
-    this.#quorum = quorum;
+    this.quorum = quorum;
     this.#listedThresholds = thresholds;
     this.#thresholds = selectThresholds(publicKeys.length, thresholds);
   }
@@ -123,8 +123,8 @@ export class Configuration {
 
   /** Reports whether signatures, by validator index, are a quorum and all valid by ZIP-215, as in a certificate. */
   async verifyQuorum(digest: Bytes, signatures: ReadonlyMap<number, Bytes>): Promise<boolean> {
-    if (!this.#quorum) throw new RangeError("genesis has no parameters.quorum");
-    return signatures.size >= this.#quorum && this.verifySignatures([...signatures].map(([validator, signature]) => ({ validator, digest, signature })));
+    if (!this.quorum) throw new RangeError("genesis has no parameters.quorum");
+    return signatures.size >= this.quorum && this.verifySignatures([...signatures].map(([validator, signature]) => ({ validator, digest, signature })));
   }
 
   /** Reports whether all signatures are valid by ZIP-215. */

@@ -54,7 +54,7 @@ export class FareReader {
 
   /**
    * Verifies a voucher for the request of this tap, whose reference must be new and random. A completion needs none. It returns the fare to append to
-   * the log, as one line of JSON, before the gate opens. `voltra reserve capture` reads that log. An accepted voucher is not final.
+   * the log, as one line of JSON, before the gate opens. Client.captureFares and `voltra reserve capture` take that log. An accepted voucher is not final.
    * It throws a VoucherRejectedError, or a RangeError if text is no voucher.
    */
   async acceptVoucher(text: string, { amount, reference = "" }: { amount: bigint; reference?: string }, type: Fare["type"] = "single"): Promise<Fare> {

@@ -6,9 +6,10 @@ export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError
 export { type Fare, FareReader, type FareReaderOptions, VoucherRejectedError } from "./fare_reader.js";
 export type { Checkpoint } from "./header.js";
 export type { History, HistoryBalance, HistoryEntry } from "./history_proof.js";
+export { KeyRecordedError } from "./key_records.js";
 export { type Genesis, Network } from "./network.js";
 export {
-  type FieldsToSign, Key, type Payment, type Sale, type SignedPayment, type Signer, computePaymentId, createReference, encodePayment, formatPayment, parsePayment,
+  type FieldsToSign, Key, type Payment, type ReserveCredentials, type Sale, type SignedPayment, type Signer, computePaymentId, createReference, encodePayment, formatPayment, parsePayment,
 } from "./payment.js";
 export type { RangedFields } from "./ranged.js";
 export { ReadAccess, createReadGrant } from "./read_access.js";
@@ -16,6 +17,9 @@ export { type Receipt, verifyReceipt } from "./receipt.js";
 export { type Refund, RefundDeclinedError, type RefundService, describeRefund } from "./refund.js";
 export { RequestPaidError } from "./renewal.js";
 export { type PaymentRequest, formatRequest, parseRequest } from "./request.js";
+export { type ReserveAccount, ReserveError } from "./reserve/account.js";
+export type { Capture, DepotOptions } from "./reserve/depot.js";
+export type { ReserveOptions, ReserveStatus, ReserveWallet } from "./reserve/wallet.js";
 export type { SaleStart } from "./sale_start.js";
 export type { Notice, Result, SubmitOptions } from "./submission.js";
 export { formatAmount, parseAmount } from "./values.js";

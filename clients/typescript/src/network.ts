@@ -6,6 +6,7 @@ import { TrustExpiredError } from "./errors.js";
 import { type Header, ZERO_HASH } from "./header.js";
 import { Reader, encodeVarint, requireThat } from "./reader.js";
 import { type Step, encodeSteps, readSteps } from "./steps.js";
+import { parseUint64 } from "./values.js";
 
 /** The fields of the genesis file that a client needs. */
 export interface Genesis {
@@ -14,6 +15,8 @@ export interface Genesis {
   time_ms?: number;
   /** Only certificates need it. */
   parameters?: { quorum: number };
+  /** Minor units. Only key records need it. */
+  min_first_deposit?: string;
   attestation_thresholds: Threshold[];
   validators: { public_key: string }[];
 }
@@ -40,6 +43,7 @@ const STATE_DOMAIN = encodeText("voltra/network-state/1");
 export class Network {
   readonly id: string;
   readonly #genesisChain: Chain;
+  readonly #minFirstDeposit: string | undefined;
   #anchor: Anchor;
 
   constructor(genesis: Genesis) {
@@ -51,6 +55,7 @@ export class Network {
     const rules = { validatorCount: genesis.validators.length, quorum: genesis.parameters?.quorum, thresholds: genesis.attestation_thresholds, encoded: new Uint8Array() };
     const changedKeys: Step["changedKeys"] = genesis.validators.map((validator, index) => [index, decodeHex(validator.public_key, 32, "public_key")]);
     this.id = encodeHex(id);
+    this.#minFirstDeposit = genesis.min_first_deposit;
     this.#genesisChain = new Chain(id, [{ rules, firstEpoch: 0, detailsHash: ZERO_HASH, changedKeys }]);
     this.#anchor = { chain: this.#genesisChain, confirmedMillis: genesis.time_ms || Date.now(), nextHeaderNumber: 0, loadedMillis: Date.now() };
   }
@@ -62,6 +67,11 @@ export class Network {
 
   get validatorCount(): number {
     return this.chain.latest.validatorCount;
+  }
+
+  /** Returns the smallest amount that creates an account. It throws a RangeError if the genesis lacks it. */
+  getMinFirstDeposit(): bigint {
+    return parseUint64(this.#minFirstDeposit, "min_first_deposit of the genesis");
   }
 
   /** @internal */

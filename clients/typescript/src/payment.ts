@@ -39,6 +39,17 @@ export interface SignedPayment extends Payment {
   signature: string;
   /** The key that has signed, if it has replaced that of the payer. Only validators know whether it has. */
   signer?: string;
+  /** It is present in a payment of a reserve. */
+  credentials?: ReserveCredentials;
+}
+
+/** The terms of a reserve that its payment does not name otherwise, and the rest of a capture's voucher. They are outside the payment ID. */
+export interface ReserveCredentials {
+  owner?: string;
+  operator?: string;
+  voucherKey?: string;
+  voucherAmount?: bigint;
+  voucherSignature?: string;
 }
 
 const DOMAIN = encodeText("voltra/payment/1");
@@ -48,6 +59,8 @@ export const VOID_DOMAIN = encodeText("voltra/void/1");
 export const ZERO_REFERENCE = "0".repeat(32);
 const PKCS8_PREFIX = decodeHex("302e020100300506032b657004220420", 16, "prefix");
 const FIELD_NAMES = ["payer", "payee", "amount", "expires_at", "reference", "signature"];
+/** The required credentials of each kind of payment of a reserve. */
+const CREDENTIAL_NAMES = new Map([["lock", ["owner", "operator"]], ["capture", ["owner", "voucher_amount", "voucher_signature"]], ["release", ["operator"]]]);
 
 function encodeRequestFields(payment: Payment, minAmount = 1n): Bytes {
   return concatenateBytes(
@@ -104,22 +117,38 @@ export async function computeRivalId(networkId: string, refused: Payment, rival:
   return rivalId;
 }
 
-/** Checks the payer's signature as a validator does. It takes milliseconds. */
+/** Checks the signature as a validator does. It takes milliseconds. */
 export async function hasValidSignature(networkId: string, signed: SignedPayment): Promise<boolean> {
-  return verifyByZip215(decodeAddress(signed.signer ?? signed.payer), await computeHash(encodePayment(networkId, signed)), decodeHex(signed.signature, 64, "signature"));
+  const { payer, payee, ranged, credentials } = signed;
+  const authorizer = !ranged?.kind ? payer : ranged.kind === "lock" ? credentials?.owner : payee;
+  return verifyByZip215(decodeAddress(signed.signer ?? authorizer ?? payer), await computeHash(encodePayment(networkId, signed)), decodeHex(signed.signature, 64, "signature"));
 }
 
 /** Returns the JSON that the HTTP API accepts. */
 export function formatPayment(signed: SignedPayment): string {
   encodeFields(signed);
-  const { payer, payee, amount, expiresAt, reference, signature, signer } = signed;
-  return JSON.stringify({ payer, ...formatSequenceFields(signed), payee, amount: `${amount}`, expires_at: formatTime(expiresAt), reference, signature, signer });
+  const { payer, payee, amount, expiresAt, reference, signature, signer, credentials: { owner, operator, voucherKey, voucherAmount, voucherSignature } = {} } = signed;
+  return JSON.stringify({
+    payer, ...formatSequenceFields(signed), payee, amount: `${amount}`, expires_at: formatTime(expiresAt), reference, signature, signer,
+    owner, operator, voucher_key: voucherKey, voucher_amount: voucherAmount?.toString(), voucher_signature: voucherSignature,
+  });
+}
+
+function parseCredentials({ owner, operator, voucher_key, voucher_amount, voucher_signature }: Record<string, string | undefined>): ReserveCredentials {
+  const parseAddress = (text: string) => encodeAddress(decodeAddress(text));
+  return {
+    ...(owner && { owner: parseAddress(owner) }), ...(operator && { operator: parseAddress(operator) }), ...(voucher_key && { voucherKey: parseAddress(voucher_key) }),
+    ...(voucher_amount && { voucherAmount: parseUint64(voucher_amount, "voucher_amount") }),
+    ...(voucher_signature && { voucherSignature: encodeHex(decodeHex(voucher_signature, 64, "voucher_signature")) }),
+  };
 }
 
 /** Parses the JSON of a signed payment. It does not check the signature. */
 export function parsePayment(json: string): SignedPayment {
   const { payment_id: _, ...fields } = JSON.parse(json) ?? {};
-  const names = [...FIELD_NAMES, ...("kind" in fields ? RANGED_FIELD_NAMES.filter((name) => name !== "replaces" || name in fields) : ["sequence"]), ...("signer" in fields ? ["signer"] : [])];
+  const credentialNames = CREDENTIAL_NAMES.get(fields.kind);
+  const optionalNames = credentialNames ? ["signer", "voucher_key"] : ["signer"];
+  const names = [...FIELD_NAMES, ...(credentialNames ?? []), ...("kind" in fields ? RANGED_FIELD_NAMES.filter((name) => name !== "replaces" || name in fields) : ["sequence"]), ...optionalNames.filter((name) => name in fields)];
   const unknown = Object.keys(fields).find((name) => !names.includes(name));
   if (unknown !== undefined) throw new RangeError(`${JSON.stringify(unknown)} is an unknown field`);
   const missing = names.find((name) => typeof fields[name] !== "string");
@@ -133,7 +162,7 @@ export function parsePayment(json: string): SignedPayment {
     reference: fields.reference.toLowerCase(),
     signature: encodeHex(decodeHex(fields.signature, 64, "signature")),
   };
-  if (signed.ranged?.kind) throw new RangeError(`kind is "${signed.ranged.kind}", and this SDK submits no payment of a reserve`);
+  if (signed.ranged?.kind) signed.credentials = parseCredentials(fields);
   if ("signer" in fields) signed.signer = encodeAddress(decodeAddress(fields.signer));
   encodeFields(signed);
   return signed;
@@ -232,7 +261,11 @@ export class Key {
 
   /** Signs exactly these fields. Wallet calls it. */
   async signFields(networkId: string, fields: Omit<Payment, "payer">): Promise<SignedPayment> {
-    const payment = { ...fields, payer: this.address };
+    return this.signForPayer(networkId, { ...fields, payer: this.address });
+  }
+
+  /** Is signFields for any payer, such as a reserve of this key's account. */
+  async signForPayer(networkId: string, payment: Payment): Promise<SignedPayment> {
     return { ...payment, signature: await this.#signHash(encodePayment(networkId, payment)), ...(this.signer && { signer: this.signer }) };
   }
 

@@ -100,18 +100,22 @@ export type ReceiptVerdict = { receipt: Receipt; gateway: string } | { failure: 
 export async function queryReceipt(gateways: readonly string[], networkCheck: NetworkCheck, updater: Updater, paymentId: string, signal: AbortSignal): Promise<ReceiptVerdict> {
   const idle = [...gateways];
   let verdict: ReceiptVerdict = { failure: "no gateway answered in time" };
-  const fetchReceipt = async (gateway: string, requestSignal: AbortSignal): Promise<Receipt> => {
-    const mismatch = await networkCheck.findMismatch(gateway, requestSignal);
+  const fetchReceipt = async (gateway: string): Promise<Receipt> => {
+    const mismatch = await runWithTimeout(RECEIPT_TIMEOUT_MILLIS, signal, (requestSignal) => networkCheck.findMismatch(gateway, requestSignal)); // It also measures the link.
     if (mismatch) throw new Error(mismatch);
-    return (await updater.fetchCertified(gateway, `/v1/payments/${paymentId}/receipt`, requestSignal)) as unknown as Receipt;
+    const transferMillis = updater.link.getTransferMillis(updater.network.chain.latest.quorum);
+    const download = async () => {
+      const body = await runWithTimeout(Math.max(RECEIPT_TIMEOUT_MILLIS, transferMillis), signal, (requestSignal) => updater.fetchCertified(gateway, `/v1/payments/${paymentId}/receipt`, requestSignal));
+      await verifyInclusion(updater.network, paymentId, body as unknown as Receipt);
+      return body as unknown as Receipt;
+    };
+    return transferMillis > 0 ? updater.link.runInTurn(transferMillis, signal, download) : download();
   };
   const pollGateways = async (): Promise<ReceiptVerdict> => {
     while (!signal.aborted) {
       const gateway = idle.shift()!;
       try {
-        const receipt = await runWithTimeout(RECEIPT_TIMEOUT_MILLIS, signal, (requestSignal) => fetchReceipt(gateway, requestSignal));
-        await verifyInclusion(updater.network, paymentId, receipt);
-        return { receipt, gateway };
+        return { receipt: await fetchReceipt(gateway), gateway };
       } catch (error) {
         if (!signal.aborted) verdict = { failure: `gateway ${gateway}: ${(error as Error).message}` };
       }

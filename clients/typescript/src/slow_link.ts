@@ -5,6 +5,8 @@ const MAX_FAST_MILLIS = 500;
 const FAST_LINK_LIFETIME_MILLIS = 120_000;
 const PROOF_START_TIMEOUT_MILLIS = 3 * MAX_FAST_MILLIS;
 const MIN_LARGE_BODY_BYTES = 4000;
+/** The time of a signature in base64 at 64 kbit/s, and a quarter more for headers and the round trip. */
+const SLOW_VOTE_MILLIS = (((64 * 4) / 3) * 8 * 1.25) / 64;
 export const MAX_SMALL_VALIDATOR_COUNT = 64;
 
 /** Classifies the client's own link. One gateway cannot make a fast link appear slow. */
@@ -14,14 +16,31 @@ export class LinkMeter {
   /** The gateways of the bodies that took longer, since a large one was fast. */
   readonly #slowBodyGateways = new Set<string>();
 
+  #lastDownload: Promise<unknown> = Promise.resolve();
+
   constructor(private readonly hasLargeProofs: () => boolean) {}
 
-  isSlow(): boolean {
-    return this.#slowBodyGateways.size >= 2;
+  /** Returns the time that a checkpoint's certificate can take, which has 103 kB with 2,000 validators, or 0 if downloads can be concurrent. */
+  getTransferMillis(quorum = 0): number {
+    return this.allowsConcurrentProofs() ? 0 : quorum * SLOW_VOTE_MILLIS;
+  }
+
+  /** Runs download after the earlier ones, or after maxWaitMillis, because their gateways can stall. */
+  runInTurn<T>(maxWaitMillis: number, signal: AbortSignal, download: () => Promise<T>): Promise<T> {
+    const previous = this.#lastDownload;
+    const result = runWithTimeout(maxWaitMillis, signal, (timerSignal) => Promise.race([previous, waitMillis(maxWaitMillis, timerSignal)])).then(() => (signal.throwIfAborted(), download()));
+    // The timer lets a call that has its result abort the downloads that wait.
+    this.#lastDownload = result.catch(() => {}).then(() => waitMillis(1));
+    return result;
+  }
+
+  /** It needs only one gateway, because a client that fetches one proof at a time gets all of them from its best one. */
+  hasSlowBody(): boolean {
+    return this.#slowBodyGateways.size > 0;
   }
 
   isFast(): boolean {
-    return !this.isSlow() && performance.now() - this.#fastResponseMillis < FAST_LINK_LIFETIME_MILLIS;
+    return this.#slowBodyGateways.size < 2 && performance.now() - this.#fastResponseMillis < FAST_LINK_LIFETIME_MILLIS;
   }
 
   allowsConcurrentProofs(): boolean {

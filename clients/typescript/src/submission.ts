@@ -228,6 +228,10 @@ export class Submission {
       if (code === "invalid_signature") return await this.#explainInvalidSignature(gateway, signal);
       if (!code || (status !== 422 && status !== 400)) return classifyStatus(response);
       this.#recordDecline(response, gateway, code);
+      if (this.signed.ranged?.kind) { // A payment of a reserve has no void, so its refusal follows its last epoch.
+        const observed = await this.#postBody(gateway, undefined, maxWaitMillis, signal, restartTimeout, false, "payment");
+        return "kind" in observed ? observed : classifyStatus(observed);
+      }
       // If the payment is funded after all, an honest gateway treats an unpayable void as its submission.
       const nextBody = UNPAYABLE_CODES.includes(code) ? formatUnpayableVoid(this.signed) : code === "expired" ? this.hooks.expiryVoidBody : undefined;
       if (voidBody || !nextBody) return { kind: "failed", detail: `HTTP ${status} ${code}` };
@@ -243,9 +247,10 @@ export class Submission {
    * Returns the answer for a claim, or a response with an error status. If the link can be slow, a hedge first omits the wait and the attestors,
    * which measures the round trip. If the link is slow, it then waits for the outcome, and asks for attestations only if no other request delivers them.
    */
-  async #postBody(gateway: string, voidBody: string | undefined, maxWaitMillis: number, signal: AbortSignal, restartTimeout: () => void, isLowPriority: boolean): Promise<Answer<Outcome> | JsonResponse> {
+  async #postBody(
+    gateway: string, voidBody: string | undefined, maxWaitMillis: number, signal: AbortSignal, restartTimeout: () => void, isLowPriority: boolean, subject = this.hooks.observedSubject,
+  ): Promise<Answer<Outcome> | JsonResponse> {
     const { link, attestors } = this.context;
-    const subject = this.hooks.observedSubject;
     const [route, body] = subject ? [`outcomes?subject=${subject}&`, formatPayment({ ...this.signed, signature: ZERO_SIGNATURE })] : [voidBody ? "voids?" : "payments?", voidBody ?? formatPayment(this.signed)];
     const postOnce = (parameters: string, asksForProof: boolean, onSlowStart: () => void) => attestors.requestOutcomes(gateway, asksForProof, signal, (suffix) =>
       link.fetchJson(gateway, `/v1/${route}${parameters}${isLowPriority ? "&priority=low" : ""}${suffix}`, signal, body, onSlowStart));

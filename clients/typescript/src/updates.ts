@@ -33,7 +33,7 @@ export class Updater {
   /** Aborts the other downloads when one has succeeded. */
   #progress = new AbortController();
 
-  constructor(readonly network: Network, private readonly link: LinkMeter) {}
+  constructor(readonly network: Network, readonly link: LinkMeter) {}
 
   /** Resolves once the network has the configuration that a successful response of gateway names. It throws if that gateway does not prove it. */
   async followConfiguration(gateway: string, { status, configurationNumber }: JsonResponse, signal: AbortSignal): Promise<void> {

@@ -22,16 +22,27 @@ export interface VoucherFields {
 }
 
 /** A voucher is not a payment, and is never final. */
-export interface EndorsedVoucher extends Reserve, VoucherFields {
+export interface Voucher extends Reserve, VoucherFields {
   /** The deadline of the endorsement, in Unix seconds. */
   expiresAt: number;
   signature: string;
-  endorsement: { amount: bigint; deadline: number; key: string; signature: string };
+}
+
+/** An operator's statement that a reserve holds amount and is locked until deadline. */
+export interface Endorsement {
+  amount: bigint;
+  deadline: number;
+  key: string;
+  signature: string;
+}
+
+export interface EndorsedVoucher extends Voucher {
+  endorsement: Endorsement;
 }
 
 const [VOUCHER_PREFIX, VOUCHER_SIZE] = ["voltra-voucher:", 306];
 const [ENDORSEMENT_PREFIX, ENDORSEMENT_SIZE] = ["voltra-endorsement:", 112];
-const MAX_DEADLINE = 2 ** 32 - 1;
+export const MAX_DEADLINE = 2 ** 32 - 1;
 
 function encodeToken(prefix: string, ...parts: Bytes[]): string {
   return prefix + btoa(String.fromCharCode(...concatenateBytes(...parts))).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
@@ -68,7 +79,7 @@ export async function computeReserveAddress(reserve: Reserve): Promise<string> {
   return encodeAddress(await computeHash(encodeText("voltra/reserve/1"), encodeTerms(reserve)));
 }
 
-/** Returns an operator's statement that the reserve holds amount and is locked until deadline. Verify both first. */
+/** Returns an operator's statement that the reserve holds amount and is locked until deadline. Client.endorseReserve verifies both first. */
 export async function signEndorsement(networkId: string, key: Key, reserve: Reserve, amount: bigint, deadline: number): Promise<string> {
   const fields = encodeAmountAndDeadline(amount, deadline);
   const signature = await key.signReserveFields("endorsement/1", await encodeSignedFields(networkId, reserve, fields));
@@ -77,13 +88,23 @@ export async function signEndorsement(networkId: string, key: Key, reserve: Rese
 
 /**
  * Returns the text of a voucher for a reader's request, without a connection. key is that of the reserve's owner.
- * Store the number and the amount before you hand it over: a number that is signed twice is a loss for the operator.
+ * A number that is signed twice is a loss for the operator, so use ReserveWallet.signVoucher, which stores each.
  */
 export async function signVoucher(networkId: string, key: Key, endorsement: string, request: VoucherFields & { payee: string }): Promise<string> {
   const [reserve, endorsed] = [{ owner: key.address, operator: request.payee, voucherKey: key.publicKey }, decodeToken(ENDORSEMENT_PREFIX, ENDORSEMENT_SIZE, endorsement)];
-  const fields = encodeVoucherFields(request, Number(new DataView(endorsed.buffer).getBigUint64(8)));
+  const fields = encodeVoucherFields(request, decodeEndorsement(endorsed).deadline);
   const signature = await key.signReserveFields("voucher/1", await encodeSignedFields(networkId, reserve, fields));
   return encodeToken(VOUCHER_PREFIX, encodeTerms(reserve), fields, decodeHex(signature, 64, "signature"), endorsed);
+}
+
+function decodeEndorsement(bytes: Bytes): Endorsement {
+  const view = new DataView(bytes.buffer, bytes.byteOffset);
+  return { amount: view.getBigUint64(0), deadline: Number(view.getBigUint64(8)), key: encodeAddress(bytes.subarray(16, 48)), signature: encodeHex(bytes.subarray(48)) };
+}
+
+/** Decodes the text of an endorsement. It checks no signature. */
+export function parseEndorsement(text: string): Endorsement {
+  return decodeEndorsement(decodeToken(ENDORSEMENT_PREFIX, ENDORSEMENT_SIZE, text));
 }
 
 /** Decodes the text of a voucher. It checks no signature. */
@@ -94,7 +115,7 @@ export function parseVoucher(text: string): EndorsedVoucher {
   const voucher = {
     owner: getAddress(0), operator: getAddress(32), voucherKey: getAddress(64), number: view.getUint16(96), amount: view.getBigUint64(98),
     expiresAt: Number(view.getBigUint64(106)), reference: getHex(114, 16), signature: getHex(130, 64),
-    endorsement: { amount: view.getBigUint64(194), deadline: Number(view.getBigUint64(202)), key: getAddress(210), signature: getHex(242, 64) },
+    endorsement: decodeEndorsement(bytes.subarray(-ENDORSEMENT_SIZE)),
   };
   encodeVoucherFields(voucher, voucher.expiresAt);
   return voucher;
@@ -107,10 +128,14 @@ async function verifySignature(publicKey: string, signature: string, domain: str
   return crypto.subtle.verify("Ed25519", imported, decodeHex(signature, 64, "signature"), await computeHash(encodeText(`voltra/${domain}`), fields));
 }
 
+export async function hasValidEndorsement(networkId: string, reserve: Reserve, { amount, deadline, key, signature }: Endorsement): Promise<boolean> {
+  return amount > 0n && verifySignature(key, signature, "endorsement/1", await encodeSignedFields(networkId, reserve, encodeAmountAndDeadline(amount, deadline)));
+}
+
 /** Checks both signatures, and that the voucher expires at the endorsed deadline. The caller decides whether it trusts endorsement.key. */
 export async function hasValidSignatures(networkId: string, voucher: EndorsedVoucher): Promise<boolean> {
   const { endorsement, expiresAt } = voucher;
-  return endorsement.deadline === expiresAt && endorsement.amount > 0n &&
+  return endorsement.deadline === expiresAt &&
     (await verifySignature(voucher.voucherKey, voucher.signature, "voucher/1", await encodeSignedFields(networkId, voucher, encodeVoucherFields(voucher, expiresAt)))) &&
-    verifySignature(endorsement.key, endorsement.signature, "endorsement/1", await encodeSignedFields(networkId, voucher, encodeAmountAndDeadline(endorsement.amount, expiresAt)));
+    hasValidEndorsement(networkId, voucher, endorsement);
 }

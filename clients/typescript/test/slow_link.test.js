@@ -147,6 +147,21 @@ test("a lookup that takes over a second keeps its connection", async (context) =
   assert.equal((await startTill(context, { kbitPerSecond: 1000, roundTripMillis: 1200 })()).earlyAbortCount, 0);
 });
 
+test("a receipt on a slow link is downloaded once at a time, and outlasts the timeout of a request", async (context) => {
+  const runUntilSettled = startVirtualTime(context);
+  const startTimes = [];
+  context.mock.method(globalThis, "fetch", async (target, { signal }) => {
+    const isReceipt = target.endsWith("/receipt");
+    if (isReceipt) startTimes.push(performance.now());
+    await waitMillis(isReceipt ? 14_000 : 600, signal);
+    signal.throwIfAborted();
+    return Response.json({ network_id: network.id, header: "" });
+  });
+  const client = new Client({ network, gateways: [0, 1, 2].map((index) => `https://gateway-${index}.invalid`) });
+  await assert.rejects(runUntilSettled(client.fetchReceipt("00".repeat(32), { timeoutMillis: 15_500 })), { name: "OutcomeUnknownError", message: /^(?!.*(in time|abort))/ });
+  assert.deepEqual(startTimes.map((millis) => Math.floor(millis / 1000)), [0, 14]);
+});
+
 test("a captive portal is not a gateway", async (context) => {
   const runUntilSettled = startVirtualTime(context);
   const signed = await payer.signPayment(network.id, { ...sale, sequence: 0n, expiresAt: 4e9 });

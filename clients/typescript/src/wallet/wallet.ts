@@ -1,7 +1,9 @@
 import { decodeAddress, encodeAddress } from "../address.js";
 import { decodeHex, encodeHex } from "../bytes.js";
+import { runCertifiedCall } from "../certified_call.js";
 import type { WaitOptions } from "../client.js";
 import { OutcomeUnknownError, RefusedError } from "../errors.js";
+import { KEY_RECORD_TYPES, createKeyRecord, setRecoveryAccount } from "../key_records.js";
 import { type Key, type SignedPayment, ZERO_REFERENCE, acceptsAmount } from "../payment.js";
 import { checkLastEpoch } from "../ranged.js";
 import type { PaymentRequest } from "../request.js";
@@ -46,7 +48,11 @@ function normalizeRequest(request: PaymentRequest): PaymentRequest {
 
 /** Signs and sends the payments of one account, by the rules of the Go wallet. Each is durable before it leaves the process. Calls can be concurrent. */
 export class Wallet {
-  private constructor(private readonly host: WalletHost, private readonly options: WalletOptions) {}
+  private constructor(private readonly context: SubmissionContext, private readonly host: WalletHost, private readonly options: WalletOptions) {}
+
+  get address(): string {
+    return this.options.key.address;
+  }
 
   /** Client.openWallet calls it. A failure closes the storage. */
   static async open(context: SubmissionContext, options: WalletOptions): Promise<Wallet> {
@@ -55,7 +61,7 @@ export class Wallet {
       const [header, lines] = [formatHeader(context.network.id, key.address), [...(await storage.readLines())]];
       if (lines.length === 0) await storage.appendLines([(lines[0] = header)]);
       const config = { networkId: context.network.id, key, retentionMillis: Math.max(retentionMillis || 0, MIN_RETENTION_MILLIS), keepsSigned: keepSigned === true, trustsGateways: context.trustGateways };
-      return new Wallet(new WalletHost(new Machine(config, parseLines(lines, header)), storage, new WalletRequests(context, key), lines.length, options.onSettle), options);
+      return new Wallet(context, new WalletHost(new Machine(config, parseLines(lines, header)), storage, new WalletRequests(context, key), lines.length, options.onSettle), options);
     } catch (error) {
       await storage.close();
       throw error;
@@ -105,6 +111,22 @@ export class Wallet {
   /** Stops resubmitting a payment whose outcome no gateway can tell, once a certified account shows that it cannot apply. It may be final. */
   async discardPayment(paymentId: string, options: WaitOptions = {}): Promise<void> {
     await this.#runCall((call) => ({ type: "discard", call, id: paymentId }), options);
+  }
+
+  /**
+   * Names the account that can replace the key of account. The wallet is that of account the first time, and then that of the present recovery account.
+   * It pays the minimum first deposit, and tops recovery up to as much. It ends like sendPayment once the record is in effect, or with a KeyRecordedError.
+   */
+  async setRecoveryAccount(account: string, recovery: string, options: WaitOptions = {}): Promise<Result> {
+    return runCertifiedCall(this.context, options, (call) => setRecoveryAccount(call, this, encodeAddress(decodeAddress(account)), encodeAddress(decodeAddress(recovery))));
+  }
+
+  /**
+   * Makes publicKey the only key that signs for account. The wallet is that of the recovery account. It ends like setRecoveryAccount, once the old key
+   * can spend no more. Store the new key first, and sign with Key.withAccount from then on. The default timeout of both calls is a minute.
+   */
+  async replaceKey(account: string, publicKey: string, options: WaitOptions = {}): Promise<Result> {
+    return runCertifiedCall(this.context, options, (call) => createKeyRecord(call, this, KEY_RECORD_TYPES.signer, encodeAddress(decodeAddress(account)), encodeAddress(decodeAddress(publicKey))));
   }
 
   /** Waits a few seconds at most for the outcomes of earlier payments that purchases obtain in the background. */

@@ -1,25 +1,15 @@
 // Runs the wallet against a real devnet. It needs Go.
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { fileURLToPath } from "node:url";
-import { Client, Key, Network, RefusedError, createReference } from "../../dist/index.js";
+import { Client, Key, RefusedError, createReference } from "../../dist/index.js";
 import { compactRecords, parseLines } from "../../dist/wallet/storage.js";
-import { readManifest } from "./manifest.js";
+import { createStorage } from "../memory_storage.js";
+import { startDevnet } from "./network.js";
 
-const directory = mkdtempSync(join(tmpdir(), "voltra-wallet-"));
 const options = { timeoutMillis: 60_000 };
 const OPENING_BALANCE_INDEX = 99;
-let devnet, network, client, offlineClient, shop, openingBalance;
+let devnet, client, offlineClient, shop, openingBalance;
 let nextWalletIndex = 1;
-
-function createStorage(lines = []) {
-  return { lines, readLines: async () => lines, appendLines: async (added) => void lines.push(...added), replaceLines: async (kept) => void lines.splice(0, Infinity, ...kept), close() {} };
-}
 
 async function createRequest(amount, isRanged) {
   const request = { payee: shop.address, amount, reference: createReference(), expiresAt: Math.floor(Date.now() / 1000) + 120 };
@@ -30,21 +20,14 @@ const createKey = () => Key.deriveTestWallet(nextWalletIndex++);
 const fetchDebit = async (key) => openingBalance - (await client.getAccount(key.address, options.timeoutMillis)).balance;
 
 before(async () => {
-  const executable = join(directory, "voltra");
-  execFileSync("go", ["build", "-o", executable, "./cmd/voltra"], { cwd: fileURLToPath(new URL("../../../..", import.meta.url)) });
-  devnet = spawn(executable, ["devnet", "--json", "--dir", join(directory, "devnet")], { stdio: ["ignore", "pipe", "inherit"] });
-  const manifest = await readManifest(devnet.stdout);
-  network = new Network(JSON.parse(readFileSync(manifest.genesis_path, "utf8")));
-  client = new Client({ network, gateways: manifest.validators.slice(0, 3).map(({ api_url }) => api_url) });
-  offlineClient = new Client({ network, gateways: [`${manifest.validators[0].api_url}/absent`] });
+  devnet = await startDevnet();
+  client = new Client(devnet);
+  offlineClient = new Client({ network: devnet.network, gateways: [`${devnet.gateways[0]}/absent`] });
   shop = await Key.deriveTestWallet(0);
   openingBalance = (await client.getAccount((await Key.deriveTestWallet(OPENING_BALANCE_INDEX)).address, options.timeoutMillis)).balance;
 });
 
-after(async () => {
-  if (devnet?.kill("SIGTERM")) await once(devnet, "exit");
-  rmSync(directory, { recursive: true });
-});
+after(() => devnet?.stopDevnet());
 
 test("concurrent purchases of both kinds are paid once, also after a restart and a compaction", async (context) => {
   const [key, storage] = [await createKey(), createStorage()];

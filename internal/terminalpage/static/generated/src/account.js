@@ -1,6 +1,6 @@
 import { decodeAddress } from "./address.js";
 import { computeHash, decodeBase64, encodeHex, encodeText } from "./bytes.js";
-import { POLL_INTERVAL_MILLIS, awaitCertified, isRecent, rankHeader } from "./checkpoint.js";
+import { POLL_INTERVAL_MILLIS, isRecent, rankHeader } from "./checkpoint.js";
 import { decodeHeader } from "./header.js";
 import { requireThat } from "./reader.js";
 import { waitMillis } from "./http.js";
@@ -36,28 +36,30 @@ export async function verifyAccountProof(header, address, proof) {
     const values = new DataView(account.element.buffer);
     return { index, balance: values.getBigUint64(0, true), nextSequence: values.getBigUint64(8, true) };
 }
-export function queryCertifiedAccount(reader, address, minCheckpoint, earlier) {
-    const [lowestNumber, awaitedNumber] = [Math.max(minCheckpoint, reader.roots.highestNumber, reader.roots.network.firstHeaderNumber), earlier?.pendingCheckpoint ?? 0];
-    return reader.queryGateways(async (gateway, signal) => {
-        for (let minNumber = Math.max(lowestNumber, gateway === earlier?.gateway ? 0 : awaitedNumber);; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
-            const body = await awaitCertified(`${gateway}/v1/accounts/${address}/proof?min_checkpoint=${minNumber}`, signal);
-            const header = await decodeHeader(reader.roots.network, `${body.header}`);
-            const { checkpoint } = header;
-            requireThat(checkpoint.number >= minNumber, `header has the number ${checkpoint.number}, expected at least ${minNumber}`);
-            const claimedNumber = Number.isSafeInteger(body.pending_checkpoint) ? Math.max(body.pending_checkpoint, 0) : 0;
-            if (claimedNumber > 0 && checkpoint.number < awaitedNumber) {
-                minNumber = checkpoint.number + 1;
-                continue;
-            }
-            const [pendingCheckpoint, rank] = [earlier ? 0 : Math.min(claimedNumber, checkpoint.number + MAX_PENDING_DISTANCE), rankHeader(header)];
-            const claims = { isOutdated: pendingCheckpoint > 0 || !isRecent(header), pendingCheckpoint, gateway };
-            if (!body.proof)
-                return { value: { balance: 0n, nextSequence: 0n, isVerified: false, ...claims }, rank: pendingCheckpoint > 0 ? PENDING_ACCOUNT_RANK : MISSING_ACCOUNT_RANK };
-            const { index: _, ...values } = await verifyAccountProof(header, address, decodeBase64(`${body.proof}`));
-            await reader.certifyHeader(gateway, header, signal);
-            return { value: { ...values, isVerified: true, checkpoint, hasCurrentCheckpoint: isRecent(header), ...claims }, rank, isRecent: !claims.isOutdated };
+export async function queryAccountAt(reader, gateway, address, minCheckpoint, earlier, signal) {
+    const awaitedNumber = earlier?.pendingCheckpoint ?? 0;
+    for (let minNumber = Math.max(minCheckpoint, gateway === earlier?.gateway ? 0 : awaitedNumber);; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
+        const body = await reader.awaitCertified(gateway, `/v1/accounts/${address}/proof?min_checkpoint=${minNumber}`, signal);
+        const header = await decodeHeader(reader.roots.network, `${body.header}`);
+        const { checkpoint } = header;
+        requireThat(checkpoint.number >= minNumber, `header has the number ${checkpoint.number}, expected at least ${minNumber}`);
+        const claimedNumber = Number.isSafeInteger(body.pending_checkpoint) ? Math.max(body.pending_checkpoint, 0) : 0;
+        if (claimedNumber > 0 && checkpoint.number < awaitedNumber) {
+            minNumber = checkpoint.number + 1;
+            continue;
         }
-    });
+        const [pendingCheckpoint, rank] = [earlier ? 0 : Math.min(claimedNumber, checkpoint.number + MAX_PENDING_DISTANCE), rankHeader(header)];
+        const claims = { isOutdated: pendingCheckpoint > 0 || !isRecent(header), pendingCheckpoint, gateway };
+        if (!body.proof)
+            return { value: { balance: 0n, nextSequence: 0n, isVerified: false, ...claims }, rank: pendingCheckpoint > 0 ? PENDING_ACCOUNT_RANK : MISSING_ACCOUNT_RANK };
+        const values = await verifyAccountProof(header, address, decodeBase64(`${body.proof}`));
+        await reader.certifyHeader(gateway, header, signal);
+        return { value: { ...values, isVerified: true, checkpoint, hasCurrentCheckpoint: isRecent(header), ...claims }, rank, isRecent: !claims.isOutdated };
+    }
+}
+export function queryCertifiedAccount(reader, address, minCheckpoint, earlier) {
+    const lowestNumber = Math.max(minCheckpoint, reader.roots.highestNumber, reader.roots.network.firstHeaderNumber);
+    return reader.queryGateways((gateway, signal) => queryAccountAt(reader, gateway, address, lowestNumber, earlier, signal));
 }
 export async function queryAccount(reader, address) {
     const account = await queryCertifiedAccount(reader, address, 0);

@@ -46,7 +46,7 @@ export class Attestors {
     }
     #formatProofQuery({ validators }) {
         const attestors = `&attestors=${encodeAttestors(validators.slice(0, chooseAttestorCounts(validators.length)[1]))}`;
-        return this.link.isSlow() ? attestors : `${attestors}&certificate_clock=${Math.max(0, Math.floor(Date.now() / 1000))}`;
+        return this.link.hasSlowBody() ? attestors : `${attestors}&certificate_clock=${Math.max(0, Math.floor(Date.now() / 1000))}`;
     }
     #isCurrent({ configuration }) {
         return configuration === this.updater.network.chain.latest;

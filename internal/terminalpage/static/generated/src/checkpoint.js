@@ -1,8 +1,8 @@
 import { decodeBase64 } from "./bytes.js";
 import { decodeHeader } from "./header.js";
 import { requireThat } from "./reader.js";
-import { checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
-import { fetchBody, queryPreferred } from "./query.js";
+import { checkTimeout, getBody, runWithTimeout, waitMillis } from "./http.js";
+import { queryPreferred } from "./query.js";
 const MAX_CHECKPOINT_AGE_MILLIS = 13_000;
 const MAX_FALLBACK_MILLIS = 5000;
 const MAX_CACHED_ROOT_COUNT = 1024;
@@ -16,7 +16,7 @@ export class CertifiedRoots {
         this.network = network;
         this.updater = updater;
     }
-    async certifyCheckpoint(gateway, header, concurrentMillis, signal) {
+    async certifyCheckpoint(gateway, header, remainingMillis, signal) {
         const { checkpoint } = header;
         const root = this.#roots.get(checkpoint.snapshotRoot) ?? { isVerified: false };
         if (root.isVerified)
@@ -24,6 +24,8 @@ export class CertifiedRoots {
         if (this.#roots.size === MAX_CACHED_ROOT_COUNT)
             this.#roots.clear();
         this.#roots.set(checkpoint.snapshotRoot, root);
+        const [{ link }, concurrentMillis] = [this.updater, Math.min(remainingMillis / 3, MAX_CHECKPOINT_AGE_MILLIS)];
+        const transferMillis = link.getTransferMillis(this.network.chain.latest.quorum);
         const fetchCertificate = async (previousFetch) => {
             if (previousFetch)
                 await Promise.race([previousFetch, waitMillis(concurrentMillis, signal)]);
@@ -34,6 +36,8 @@ export class CertifiedRoots {
             this.network.recordHeader(header);
             [root.isVerified, this.highestNumber] = [true, Math.max(this.highestNumber, checkpoint.number)];
         };
+        if (transferMillis > 0)
+            return link.runInTurn(Math.max(concurrentMillis, transferMillis < remainingMillis ? transferMillis : 0), signal, fetchCertificate);
         const fetched = fetchCertificate(root.lastFetch);
         root.lastFetch = fetched.catch(() => { });
         return fetched;
@@ -44,17 +48,6 @@ export function rankHeader({ timeFloorMillis, checkpoint }) {
 }
 export function isRecent(header) {
     return rankHeader(header) === Infinity || Math.abs(Date.now() - header.timeMillis) <= MAX_CHECKPOINT_AGE_MILLIS;
-}
-export async function awaitCertified(url, signal) {
-    for (;;) {
-        const { status, body } = await fetchJson(url, signal);
-        if (status === 200)
-            return body;
-        if (body.code === "checkpoint_not_found")
-            await waitMillis(POLL_INTERVAL_MILLIS, signal);
-        if (body.code !== "checkpoint_not_found" || signal.aborted)
-            throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
-    }
 }
 export class CheckpointReader {
     roots;
@@ -73,13 +66,23 @@ export class CheckpointReader {
         const fallbackMillis = Math.min(this.#getRemainingMillis() / 2, maxFallbackMillis);
         return runWithTimeout(this.#getRemainingMillis(), this.signal, (signal) => queryPreferred(this.gateways, fallbackMillis, signal, (gateway) => fetchValue(gateway, signal)));
     }
+    async awaitCertified(gateway, path, signal) {
+        for (;;) {
+            const response = await this.roots.updater.link.fetchJson(gateway, path, signal);
+            if (response.body.code === "checkpoint_not_found")
+                await waitMillis(POLL_INTERVAL_MILLIS, signal);
+            if (response.body.code !== "checkpoint_not_found" || signal.aborted)
+                return getBody(response);
+        }
+    }
     certifyHeader(gateway, header, signal) {
-        return this.roots.certifyCheckpoint(gateway, header, Math.min(this.#getRemainingMillis() / 3, MAX_CHECKPOINT_AGE_MILLIS), signal);
+        return this.roots.certifyCheckpoint(gateway, header, this.#getRemainingMillis(), signal);
     }
     getHeader(number) {
+        const path = `/v1/checkpoints/${number ?? "latest"}/proof?header_only=true`;
         return this.queryGateways(async (gateway, signal) => {
             for (;; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
-                const body = await (number === undefined ? awaitCertified : fetchBody)(`${gateway}/v1/checkpoints/${number ?? "latest"}/proof?header_only=true`, signal);
+                const body = await (number === undefined ? this.awaitCertified(gateway, path, signal) : this.roots.updater.link.fetchJson(gateway, path, signal).then(getBody));
                 const header = await decodeHeader(this.roots.network, `${body.header}`);
                 if (number === undefined && header.checkpoint.number < this.roots.network.firstHeaderNumber)
                     continue;

@@ -4,6 +4,7 @@ import { Attestors } from "./attestors.js";
 import { submitBatch } from "./batch.js";
 import { beginSale } from "./begin_sale.js";
 import { decodeHex, encodeHex } from "./bytes.js";
+import { runCertifiedCall } from "./certified_call.js";
 import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
 import { OutcomeUnknownError } from "./errors.js";
 import { ArchiveReader, MAX_HISTORY_COUNT, followHistory } from "./history.js";
@@ -15,6 +16,9 @@ import { MAX_LIFETIME_EPOCHS, MAX_RANGED_LIFETIME_SECONDS, computeLastEpoch } fr
 import { Ranking } from "./ranking.js";
 import { describeRefund, postRefund } from "./refund.js";
 import { awaitRequestClosed, checkUnpaid } from "./renewal.js";
+import { endorseReserve, readReserve, releaseReserve } from "./reserve/account.js";
+import { CAPTURE_TIMEOUT_MILLIS, captureFares } from "./reserve/depot.js";
+import { ReserveWallet } from "./reserve/wallet.js";
 import { DEFAULT_TIMEOUT_MILLIS, Submission } from "./submission.js";
 import { Updater, fetchUpdates } from "./updates.js";
 import { formatAuthorizedVoid } from "./void.js";
@@ -44,6 +48,21 @@ export class Client {
     }
     openWallet(options) {
         return Wallet.open(this.#context, options);
+    }
+    openReserve(options) {
+        return ReserveWallet.open(this.#context, options);
+    }
+    getReserve(reserve, options = {}) {
+        return runCertifiedCall(this.#context, options, (call) => readReserve(call, reserve));
+    }
+    endorseReserve(key, reserve, options = {}) {
+        return runCertifiedCall(this.#context, options, (call) => endorseReserve(call, key, reserve));
+    }
+    releaseReserve(key, reserve, options = {}) {
+        return runCertifiedCall(this.#context, options, (call) => releaseReserve(call, key, reserve));
+    }
+    captureFares(fares, { timeoutMillis = CAPTURE_TIMEOUT_MILLIS, signal, ...depot }) {
+        return runCertifiedCall(this.#context, { timeoutMillis, signal }, (call) => captureFares(call, depot, fares));
     }
     submitBatch(entries, options = {}) {
         return submitBatch(this.#context, entries, options);

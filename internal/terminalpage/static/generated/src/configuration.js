@@ -37,7 +37,7 @@ export class Configuration {
     validatorCount;
     #thresholds;
     #listedThresholds;
-    #quorum;
+    quorum;
     #importedKeys = [];
     #signatureChecks = new Map();
     constructor(networkId, number, firstEpoch, publicKeys, { quorum, thresholds }) {
@@ -46,7 +46,7 @@ export class Configuration {
         this.firstEpoch = firstEpoch;
         this.publicKeys = publicKeys;
         this.validatorCount = publicKeys.length;
-        this.#quorum = quorum;
+        this.quorum = quorum;
         this.#listedThresholds = thresholds;
         this.#thresholds = selectThresholds(publicKeys.length, thresholds);
     }
@@ -93,9 +93,9 @@ export class Configuration {
         return met.length === 0 ? undefined : Math.min(...met.map(({ required_count }) => required_count));
     }
     async verifyQuorum(digest, signatures) {
-        if (!this.#quorum)
+        if (!this.quorum)
             throw new RangeError("genesis has no parameters.quorum");
-        return signatures.size >= this.#quorum && this.verifySignatures([...signatures].map(([validator, signature]) => ({ validator, digest, signature })));
+        return signatures.size >= this.quorum && this.verifySignatures([...signatures].map(([validator, signature]) => ({ validator, digest, signature })));
     }
     async verifySignatures(signatures) {
         if (signatures.some(({ validator }) => !this.publicKeys[validator]))

@@ -4,6 +4,7 @@ import { TrustExpiredError } from "./errors.js";
 import { ZERO_HASH } from "./header.js";
 import { Reader, encodeVarint, requireThat } from "./reader.js";
 import { encodeSteps, readSteps } from "./steps.js";
+import { parseUint64 } from "./values.js";
 export const ATTESTATION_PERIOD_DAYS = 7;
 const CERTIFICATE_PERIOD_DAYS = 400;
 const DAY_MILLIS = 86_400_000;
@@ -11,6 +12,7 @@ const STATE_DOMAIN = encodeText("voltra/network-state/1");
 export class Network {
     id;
     #genesisChain;
+    #minFirstDeposit;
     #anchor;
     constructor(genesis) {
         const isValidThreshold = ({ prefix_length, required_count }) => Number.isInteger(required_count) && required_count >= 1 && prefix_length >= required_count;
@@ -21,6 +23,7 @@ export class Network {
         const rules = { validatorCount: genesis.validators.length, quorum: genesis.parameters?.quorum, thresholds: genesis.attestation_thresholds, encoded: new Uint8Array() };
         const changedKeys = genesis.validators.map((validator, index) => [index, decodeHex(validator.public_key, 32, "public_key")]);
         this.id = encodeHex(id);
+        this.#minFirstDeposit = genesis.min_first_deposit;
         this.#genesisChain = new Chain(id, [{ rules, firstEpoch: 0, detailsHash: ZERO_HASH, changedKeys }]);
         this.#anchor = { chain: this.#genesisChain, confirmedMillis: genesis.time_ms || Date.now(), nextHeaderNumber: 0, loadedMillis: Date.now() };
     }
@@ -29,6 +32,9 @@ export class Network {
     }
     get validatorCount() {
         return this.chain.latest.validatorCount;
+    }
+    getMinFirstDeposit() {
+        return parseUint64(this.#minFirstDeposit, "min_first_deposit of the genesis");
     }
     get chain() {
         return this.#anchor.chain;

@@ -11,6 +11,7 @@ export const VOID_DOMAIN = encodeText("voltra/void/1");
 export const ZERO_REFERENCE = "0".repeat(32);
 const PKCS8_PREFIX = decodeHex("302e020100300506032b657004220420", 16, "prefix");
 const FIELD_NAMES = ["payer", "payee", "amount", "expires_at", "reference", "signature"];
+const CREDENTIAL_NAMES = new Map([["lock", ["owner", "operator"]], ["capture", ["owner", "voucher_amount", "voucher_signature"]], ["release", ["operator"]]]);
 function encodeRequestFields(payment, minAmount = 1n) {
     return concatenateBytes(decodeAddress(payment.payee), encodeUint64(checkUint64(payment.amount, minAmount, "amount")), encodeUint64(BigInt(checkExpiry(payment.expiresAt))), decodeHex(payment.reference, 16, "reference"));
 }
@@ -48,16 +49,31 @@ export async function computeRivalId(networkId, refused, rival) {
     return rivalId;
 }
 export async function hasValidSignature(networkId, signed) {
-    return verifyByZip215(decodeAddress(signed.signer ?? signed.payer), await computeHash(encodePayment(networkId, signed)), decodeHex(signed.signature, 64, "signature"));
+    const { payer, payee, ranged, credentials } = signed;
+    const authorizer = !ranged?.kind ? payer : ranged.kind === "lock" ? credentials?.owner : payee;
+    return verifyByZip215(decodeAddress(signed.signer ?? authorizer ?? payer), await computeHash(encodePayment(networkId, signed)), decodeHex(signed.signature, 64, "signature"));
 }
 export function formatPayment(signed) {
     encodeFields(signed);
-    const { payer, payee, amount, expiresAt, reference, signature, signer } = signed;
-    return JSON.stringify({ payer, ...formatSequenceFields(signed), payee, amount: `${amount}`, expires_at: formatTime(expiresAt), reference, signature, signer });
+    const { payer, payee, amount, expiresAt, reference, signature, signer, credentials: { owner, operator, voucherKey, voucherAmount, voucherSignature } = {} } = signed;
+    return JSON.stringify({
+        payer, ...formatSequenceFields(signed), payee, amount: `${amount}`, expires_at: formatTime(expiresAt), reference, signature, signer,
+        owner, operator, voucher_key: voucherKey, voucher_amount: voucherAmount?.toString(), voucher_signature: voucherSignature,
+    });
+}
+function parseCredentials({ owner, operator, voucher_key, voucher_amount, voucher_signature }) {
+    const parseAddress = (text) => encodeAddress(decodeAddress(text));
+    return {
+        ...(owner && { owner: parseAddress(owner) }), ...(operator && { operator: parseAddress(operator) }), ...(voucher_key && { voucherKey: parseAddress(voucher_key) }),
+        ...(voucher_amount && { voucherAmount: parseUint64(voucher_amount, "voucher_amount") }),
+        ...(voucher_signature && { voucherSignature: encodeHex(decodeHex(voucher_signature, 64, "voucher_signature")) }),
+    };
 }
 export function parsePayment(json) {
     const { payment_id: _, ...fields } = JSON.parse(json) ?? {};
-    const names = [...FIELD_NAMES, ...("kind" in fields ? RANGED_FIELD_NAMES.filter((name) => name !== "replaces" || name in fields) : ["sequence"]), ...("signer" in fields ? ["signer"] : [])];
+    const credentialNames = CREDENTIAL_NAMES.get(fields.kind);
+    const optionalNames = credentialNames ? ["signer", "voucher_key"] : ["signer"];
+    const names = [...FIELD_NAMES, ...(credentialNames ?? []), ...("kind" in fields ? RANGED_FIELD_NAMES.filter((name) => name !== "replaces" || name in fields) : ["sequence"]), ...optionalNames.filter((name) => name in fields)];
     const unknown = Object.keys(fields).find((name) => !names.includes(name));
     if (unknown !== undefined)
         throw new RangeError(`${JSON.stringify(unknown)} is an unknown field`);
@@ -74,7 +90,7 @@ export function parsePayment(json) {
         signature: encodeHex(decodeHex(fields.signature, 64, "signature")),
     };
     if (signed.ranged?.kind)
-        throw new RangeError(`kind is "${signed.ranged.kind}", and this SDK submits no payment of a reserve`);
+        signed.credentials = parseCredentials(fields);
     if ("signer" in fields)
         signed.signer = encodeAddress(decodeAddress(fields.signer));
     encodeFields(signed);
@@ -149,7 +165,9 @@ export class Key {
         return this.signFields(networkId, payment);
     }
     async signFields(networkId, fields) {
-        const payment = { ...fields, payer: this.address };
+        return this.signForPayer(networkId, { ...fields, payer: this.address });
+    }
+    async signForPayer(networkId, payment) {
         return { ...payment, signature: await this.#signHash(encodePayment(networkId, payment)), ...(this.signer && { signer: this.signer }) };
     }
     async signVoid(paymentId) {

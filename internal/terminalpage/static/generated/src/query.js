@@ -81,19 +81,23 @@ export function queryPreferred(gateways, fallbackMillis, signal, fetchValue) {
 export async function queryReceipt(gateways, networkCheck, updater, paymentId, signal) {
     const idle = [...gateways];
     let verdict = { failure: "no gateway answered in time" };
-    const fetchReceipt = async (gateway, requestSignal) => {
-        const mismatch = await networkCheck.findMismatch(gateway, requestSignal);
+    const fetchReceipt = async (gateway) => {
+        const mismatch = await runWithTimeout(RECEIPT_TIMEOUT_MILLIS, signal, (requestSignal) => networkCheck.findMismatch(gateway, requestSignal));
         if (mismatch)
             throw new Error(mismatch);
-        return (await updater.fetchCertified(gateway, `/v1/payments/${paymentId}/receipt`, requestSignal));
+        const transferMillis = updater.link.getTransferMillis(updater.network.chain.latest.quorum);
+        const download = async () => {
+            const body = await runWithTimeout(Math.max(RECEIPT_TIMEOUT_MILLIS, transferMillis), signal, (requestSignal) => updater.fetchCertified(gateway, `/v1/payments/${paymentId}/receipt`, requestSignal));
+            await verifyInclusion(updater.network, paymentId, body);
+            return body;
+        };
+        return transferMillis > 0 ? updater.link.runInTurn(transferMillis, signal, download) : download();
     };
     const pollGateways = async () => {
         while (!signal.aborted) {
             const gateway = idle.shift();
             try {
-                const receipt = await runWithTimeout(RECEIPT_TIMEOUT_MILLIS, signal, (requestSignal) => fetchReceipt(gateway, requestSignal));
-                await verifyInclusion(updater.network, paymentId, receipt);
-                return { receipt, gateway };
+                return { receipt: await fetchReceipt(gateway), gateway };
             }
             catch (error) {
                 if (!signal.aborted)

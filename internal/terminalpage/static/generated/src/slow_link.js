@@ -3,19 +3,30 @@ const MAX_FAST_MILLIS = 500;
 const FAST_LINK_LIFETIME_MILLIS = 120_000;
 const PROOF_START_TIMEOUT_MILLIS = 3 * MAX_FAST_MILLIS;
 const MIN_LARGE_BODY_BYTES = 4000;
+const SLOW_VOTE_MILLIS = (((64 * 4) / 3) * 8 * 1.25) / 64;
 export const MAX_SMALL_VALIDATOR_COUNT = 64;
 export class LinkMeter {
     hasLargeProofs;
     #fastResponseMillis = -Infinity;
     #slowBodyGateways = new Set();
+    #lastDownload = Promise.resolve();
     constructor(hasLargeProofs) {
         this.hasLargeProofs = hasLargeProofs;
     }
-    isSlow() {
-        return this.#slowBodyGateways.size >= 2;
+    getTransferMillis(quorum = 0) {
+        return this.allowsConcurrentProofs() ? 0 : quorum * SLOW_VOTE_MILLIS;
+    }
+    runInTurn(maxWaitMillis, signal, download) {
+        const previous = this.#lastDownload;
+        const result = runWithTimeout(maxWaitMillis, signal, (timerSignal) => Promise.race([previous, waitMillis(maxWaitMillis, timerSignal)])).then(() => (signal.throwIfAborted(), download()));
+        this.#lastDownload = result.catch(() => { }).then(() => waitMillis(1));
+        return result;
+    }
+    hasSlowBody() {
+        return this.#slowBodyGateways.size > 0;
     }
     isFast() {
-        return !this.isSlow() && performance.now() - this.#fastResponseMillis < FAST_LINK_LIFETIME_MILLIS;
+        return this.#slowBodyGateways.size < 2 && performance.now() - this.#fastResponseMillis < FAST_LINK_LIFETIME_MILLIS;
     }
     allowsConcurrentProofs() {
         return !this.hasLargeProofs() || this.isFast();

@@ -152,6 +152,10 @@ export class Submission {
             if (!code || (status !== 422 && status !== 400))
                 return classifyStatus(response);
             this.#recordDecline(response, gateway, code);
+            if (this.signed.ranged?.kind) {
+                const observed = await this.#postBody(gateway, undefined, maxWaitMillis, signal, restartTimeout, false, "payment");
+                return "kind" in observed ? observed : classifyStatus(observed);
+            }
             const nextBody = UNPAYABLE_CODES.includes(code) ? formatUnpayableVoid(this.signed) : code === "expired" ? this.hooks.expiryVoidBody : undefined;
             if (voidBody || !nextBody)
                 return { kind: "failed", detail: `HTTP ${status} ${code}` };
@@ -164,9 +168,8 @@ export class Submission {
             return classifyException(error);
         }
     }
-    async #postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout, isLowPriority) {
+    async #postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout, isLowPriority, subject = this.hooks.observedSubject) {
         const { link, attestors } = this.context;
-        const subject = this.hooks.observedSubject;
         const [route, body] = subject ? [`outcomes?subject=${subject}&`, formatPayment({ ...this.signed, signature: ZERO_SIGNATURE })] : [voidBody ? "voids?" : "payments?", voidBody ?? formatPayment(this.signed)];
         const postOnce = (parameters, asksForProof, onSlowStart) => attestors.requestOutcomes(gateway, asksForProof, signal, (suffix) => link.fetchJson(gateway, `/v1/${route}${parameters}${isLowPriority ? "&priority=low" : ""}${suffix}`, signal, body, onSlowStart));
         const classifyResponse = (response) => (response.status === 200 || response.status === 202 ? this.verifyClaim(response, gateway, signal) : response);

@@ -4,7 +4,7 @@ import { checkUint64 } from "./values.js";
 import { isValidKey } from "./zip215.js";
 const [VOUCHER_PREFIX, VOUCHER_SIZE] = ["voltra-voucher:", 306];
 const [ENDORSEMENT_PREFIX, ENDORSEMENT_SIZE] = ["voltra-endorsement:", 112];
-const MAX_DEADLINE = 2 ** 32 - 1;
+export const MAX_DEADLINE = 2 ** 32 - 1;
 function encodeToken(prefix, ...parts) {
     return prefix + btoa(String.fromCharCode(...concatenateBytes(...parts))).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
 }
@@ -41,9 +41,16 @@ export async function signEndorsement(networkId, key, reserve, amount, deadline)
 }
 export async function signVoucher(networkId, key, endorsement, request) {
     const [reserve, endorsed] = [{ owner: key.address, operator: request.payee, voucherKey: key.publicKey }, decodeToken(ENDORSEMENT_PREFIX, ENDORSEMENT_SIZE, endorsement)];
-    const fields = encodeVoucherFields(request, Number(new DataView(endorsed.buffer).getBigUint64(8)));
+    const fields = encodeVoucherFields(request, decodeEndorsement(endorsed).deadline);
     const signature = await key.signReserveFields("voucher/1", await encodeSignedFields(networkId, reserve, fields));
     return encodeToken(VOUCHER_PREFIX, encodeTerms(reserve), fields, decodeHex(signature, 64, "signature"), endorsed);
+}
+function decodeEndorsement(bytes) {
+    const view = new DataView(bytes.buffer, bytes.byteOffset);
+    return { amount: view.getBigUint64(0), deadline: Number(view.getBigUint64(8)), key: encodeAddress(bytes.subarray(16, 48)), signature: encodeHex(bytes.subarray(48)) };
+}
+export function parseEndorsement(text) {
+    return decodeEndorsement(decodeToken(ENDORSEMENT_PREFIX, ENDORSEMENT_SIZE, text));
 }
 export function parseVoucher(text) {
     const bytes = decodeToken(VOUCHER_PREFIX, VOUCHER_SIZE, text);
@@ -52,7 +59,7 @@ export function parseVoucher(text) {
     const voucher = {
         owner: getAddress(0), operator: getAddress(32), voucherKey: getAddress(64), number: view.getUint16(96), amount: view.getBigUint64(98),
         expiresAt: Number(view.getBigUint64(106)), reference: getHex(114, 16), signature: getHex(130, 64),
-        endorsement: { amount: view.getBigUint64(194), deadline: Number(view.getBigUint64(202)), key: getAddress(210), signature: getHex(242, 64) },
+        endorsement: decodeEndorsement(bytes.subarray(-ENDORSEMENT_SIZE)),
     };
     encodeVoucherFields(voucher, voucher.expiresAt);
     return voucher;
@@ -64,9 +71,12 @@ async function verifySignature(publicKey, signature, domain, fields) {
     const imported = await crypto.subtle.importKey("raw", key, "Ed25519", false, ["verify"]);
     return crypto.subtle.verify("Ed25519", imported, decodeHex(signature, 64, "signature"), await computeHash(encodeText(`voltra/${domain}`), fields));
 }
+export async function hasValidEndorsement(networkId, reserve, { amount, deadline, key, signature }) {
+    return amount > 0n && verifySignature(key, signature, "endorsement/1", await encodeSignedFields(networkId, reserve, encodeAmountAndDeadline(amount, deadline)));
+}
 export async function hasValidSignatures(networkId, voucher) {
     const { endorsement, expiresAt } = voucher;
-    return endorsement.deadline === expiresAt && endorsement.amount > 0n &&
+    return endorsement.deadline === expiresAt &&
         (await verifySignature(voucher.voucherKey, voucher.signature, "voucher/1", await encodeSignedFields(networkId, voucher, encodeVoucherFields(voucher, expiresAt)))) &&
-        verifySignature(endorsement.key, endorsement.signature, "endorsement/1", await encodeSignedFields(networkId, voucher, encodeAmountAndDeadline(endorsement.amount, expiresAt)));
+        hasValidEndorsement(networkId, voucher, endorsement);
 }

@@ -1,6 +1,8 @@
 import { decodeAddress, encodeAddress } from "../address.js";
 import { decodeHex, encodeHex } from "../bytes.js";
+import { runCertifiedCall } from "../certified_call.js";
 import { OutcomeUnknownError, RefusedError } from "../errors.js";
+import { KEY_RECORD_TYPES, createKeyRecord, setRecoveryAccount } from "../key_records.js";
 import { ZERO_REFERENCE, acceptsAmount } from "../payment.js";
 import { checkLastEpoch } from "../ranged.js";
 import { checkExpiry, checkUint64 } from "../values.js";
@@ -24,11 +26,16 @@ function normalizeRequest(request) {
     return { ...request, expiresAt, payee: encodeAddress(decodeAddress(request.payee)), reference: encodeHex(decodeHex(request.reference, 16, "reference")) };
 }
 export class Wallet {
+    context;
     host;
     options;
-    constructor(host, options) {
+    constructor(context, host, options) {
+        this.context = context;
         this.host = host;
         this.options = options;
+    }
+    get address() {
+        return this.options.key.address;
     }
     static async open(context, options) {
         const { key, storage, retentionMillis = 0, keepSigned } = options;
@@ -37,7 +44,7 @@ export class Wallet {
             if (lines.length === 0)
                 await storage.appendLines([(lines[0] = header)]);
             const config = { networkId: context.network.id, key, retentionMillis: Math.max(retentionMillis || 0, MIN_RETENTION_MILLIS), keepsSigned: keepSigned === true, trustsGateways: context.trustGateways };
-            return new Wallet(new WalletHost(new Machine(config, parseLines(lines, header)), storage, new WalletRequests(context, key), lines.length, options.onSettle), options);
+            return new Wallet(context, new WalletHost(new Machine(config, parseLines(lines, header)), storage, new WalletRequests(context, key), lines.length, options.onSettle), options);
         }
         catch (error) {
             await storage.close();
@@ -72,6 +79,12 @@ export class Wallet {
     }
     async discardPayment(paymentId, options = {}) {
         await this.#runCall((call) => ({ type: "discard", call, id: paymentId }), options);
+    }
+    async setRecoveryAccount(account, recovery, options = {}) {
+        return runCertifiedCall(this.context, options, (call) => setRecoveryAccount(call, this, encodeAddress(decodeAddress(account)), encodeAddress(decodeAddress(recovery))));
+    }
+    async replaceKey(account, publicKey, options = {}) {
+        return runCertifiedCall(this.context, options, (call) => createKeyRecord(call, this, KEY_RECORD_TYPES.signer, encodeAddress(decodeAddress(account)), encodeAddress(decodeAddress(publicKey))));
     }
     async waitUntilIdle(options = {}) {
         await this.#runCall((call) => ({ type: "idleWait", call }), options);

@@ -1,0 +1,59 @@
+// Recovery accounts and replaced keys. client/key_records.go does the same, and docs/formats/reserve.md has the bytes.
+import { decodeAddress, encodeAddress } from "./address.js";
+import { computeHash, concatenateBytes, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
+import type { CertifiedCall } from "./certified_call.js";
+import type { SignedPayment } from "./payment.js";
+import type { Result } from "./submission.js";
+import type { Wallet } from "./wallet/wallet.js";
+
+export const KEY_RECORD_TYPES = { firstRecovery: 1, nextRecovery: 2, signer: 3 };
+const TRANSFER_LIFETIME_SECONDS = 60;
+
+/** An earlier payment has given the account this key. A key that was replaced since cannot return. */
+export class KeyRecordedError extends Error {
+  override readonly name = "KeyRecordedError";
+}
+
+/** Returns the address of the record that assigns key to account. A payment of the minimum first deposit creates it. */
+export async function computeKeyRecord(type: number, account: string, accountIndex: number, key: string): Promise<string> {
+  const hash = await computeHash(encodeText("voltra/key-record/1"), decodeAddress(account), decodeAddress(key));
+  return encodeAddress(concatenateBytes(encodeText("voltra/"), [type], encodeUint64(BigInt(accountIndex)).subarray(4), hash.subarray(0, 20)));
+}
+
+/** Pays amount, unless the wallet has a payment of any amount with that payee and reference. It then returns that one. */
+export async function sendTransfer(call: CertifiedCall, wallet: Wallet, payee: string, amount: bigint, reference: string): Promise<Result & { payment: SignedPayment }> {
+  const lastEpoch = await call.computeLastEpoch(TRANSFER_LIFETIME_SECONDS);
+  return wallet.sendPayment({ payee, amount, minAmount: 1n, reference, expiresAt: Math.floor(Date.now() / 1000) + TRANSFER_LIFETIME_SECONDS, lastEpoch }, call.options);
+}
+
+/** Identifies a deposit by the next sequence number of its payee, so a repeated call pays it once. */
+function deriveTransferReference(sequence: bigint): string {
+  return encodeHex(concatenateBytes(encodeText("voltra/k"), encodeUint64(sequence)));
+}
+
+export async function createKeyRecord(call: CertifiedCall, wallet: Wallet, type: number, account: string, key: string): Promise<Result> {
+  const [deposit, { index }] = [call.context.network.getMinFirstDeposit(), await call.readAccount(account)];
+  if (index === undefined) throw new RangeError(`no gateway proves an account for ${account}; it needs a first deposit`);
+  const record = await computeKeyRecord(type, account, index, key);
+  if ((await call.readAccount(record)).isVerified) throw new KeyRecordedError(`the ledger has already recorded the key ${key} for account ${account}`);
+  const result = await sendTransfer(call, wallet, record, deposit, deriveTransferReference(0n));
+  // The certificate of that checkpoint also ends the next epoch, which is the last one with the earlier records (R26).
+  await call.readExistingAccount(record, result.epoch).catch((cause) => {
+    throw new Error(`the key record is final, and takes effect with checkpoint ${result.epoch + 1}, which no gateway has proven`, { cause });
+  });
+  return result;
+}
+
+export async function setRecoveryAccount(call: CertifiedCall, wallet: Wallet, account: string, recovery: string): Promise<Result> {
+  if (recovery === account) throw new RangeError("the recovery account must differ from the account");
+  const [deposit, funds] = [call.context.network.getMinFirstDeposit(), await call.readAccount(recovery)];
+  const type = account === wallet.address ? KEY_RECORD_TYPES.firstRecovery : KEY_RECORD_TYPES.nextRecovery;
+  const result = await createKeyRecord(call, wallet, type, account, recovery).catch((error) => (error instanceof KeyRecordedError ? error : Promise.reject(error)));
+  if (funds.balance < deposit) {
+    await sendTransfer(call, wallet, recovery, deposit - funds.balance, deriveTransferReference(funds.nextSequence)).catch((cause) => {
+      throw new Error(`the recovery account is set, but it needs ${deposit} minor units to replace a key`, { cause });
+    });
+  }
+  if (result instanceof KeyRecordedError) throw result;
+  return result;
+}

@@ -1,0 +1,168 @@
+// Captures the fares of readers. client/depot.go and depot_losses.go do the same.
+import { type CertifiedCall, RESERVE_PAYMENT_LIFETIME_SECONDS } from "../certified_call.js";
+import { CheckpointReader } from "../checkpoint.js";
+import type { Fare } from "../fare_reader.js";
+import { type Key, type Payment, type SignedPayment, computePaymentId } from "../payment.js";
+import { DEFAULT_TIMEOUT_MILLIS } from "../submission.js";
+import { parseUint64 } from "../values.js";
+import { type EndorsedVoucher, type Voucher, computeReserveAddress, hasValidSignatures, parseVoucher } from "../voucher.js";
+import { findProvenPayment } from "../wait_request.js";
+import type { WalletStorage } from "../wallet/storage.js";
+import { type CaptureState, type Tap, classifyRefusal, mergeTaps } from "./fares.js";
+import { CaptureJournal, type JournalRecord, formatNumberKey, formatVoucherKey } from "./journal.js";
+import { computeRegisterAddress, getRegisterIndex, getVoucher, signCapture } from "./payments.js";
+
+/** Stays below the waiting payments that a gateway allows one client. */
+const MAX_CONCURRENT_CAPTURES = 128;
+export const CAPTURE_TIMEOUT_MILLIS = 600_000;
+
+export interface DepotOptions {
+  /** The operator's key. */
+  key: Key;
+  /** Records each capture before it is sent. Use the same one each time, or a repeated upload can end as "unattributed". The caller closes it. */
+  journal: Pick<WalletStorage, "readLines" | "appendLines">;
+  /** Captures a hold without a completion in full, and a completion without its hold. */
+  capturesOpenHolds?: boolean;
+}
+
+/** The result for one voucher. */
+export interface Capture extends CaptureState, Pick<Voucher, "owner" | "number" | "reference"> {
+  /** The address of the reserve, for the deny list if isOwnerDishonest. */
+  reserve: string;
+  /** It has been captured, or else is due. */
+  amount: bigint;
+  paymentId?: string;
+  detail?: string;
+}
+
+interface Item {
+  voucher: Voucher;
+  tap: Tap;
+  capture: Capture;
+}
+
+export async function captureFares(call: CertifiedCall, options: DepotOptions, fares: readonly Fare[]): Promise<Capture[]> {
+  const depot = new Depot(call, options.key, new CaptureJournal(options.journal, await options.journal.readLines()));
+  const items = await depot.mergeFares(fares, options.capturesOpenHolds === true);
+  const dueItems = items.filter(({ capture }) => capture.status === "unknown").values();
+  await Promise.all(Array.from({ length: MAX_CONCURRENT_CAPTURES }, async () => {
+    for (const item of dueItems) await depot.captureVoucher(item).catch((error) => void (item.capture.detail = `${error?.message ?? error}`));
+  }));
+  await depot.attributeNumbers(items);
+  return items.map(({ capture }) => capture);
+}
+
+class Depot {
+  readonly #networkId: string;
+  #lastEpoch: { value: Promise<number>; expiryMillis: number } | undefined;
+
+  constructor(private readonly call: CertifiedCall, private readonly key: Key, private readonly journal: CaptureJournal) {
+    this.#networkId = call.context.network.id;
+  }
+
+  async #findInvalidField(voucher: EndorsedVoucher, { type, amount }: Tap): Promise<string | undefined> {
+    if (!["single", "hold", "completion"].includes(type)) return 'type must be "single", "hold" or "completion"';
+    if (voucher.operator !== this.key.address) return `its operator is ${voucher.operator}, expected ${this.key.address}`;
+    if (amount === 0n || amount > voucher.amount) return `it covers 1 to ${voucher.amount} minor units, and the fare is ${amount}`;
+    return (await hasValidSignatures(this.#networkId, voucher)) ? undefined : "it or its endorsement is not signed for this reserve on this network";
+  }
+
+  /** Returns the results that need no connection. Those with the status "unknown" are due. */
+  async mergeFares(fares: readonly Fare[], capturesOpenHolds: boolean): Promise<Item[]> {
+    const [items, groups] = [[] as Item[], new Map<string, { voucher: Voucher; taps: Tap[] }>()];
+    const addItem = async (voucher: Voucher, { tap, ...state }: CaptureState & { tap: Tap; detail?: string }) => {
+      const { owner, number, reference } = voucher;
+      items.push({ voucher, tap, capture: { reserve: await computeReserveAddress(voucher), owner, number, reference, amount: tap.amount, ...state } });
+    };
+    for (const fare of new Map(fares.map((fare) => [`${fare.type} ${fare.amount} ${fare.voucher} ${fare.tap_id}`, fare])).values()) {
+      const [voucher, tap] = [parseVoucher(fare.voucher), { type: fare.type, amount: parseUint64(fare.amount, "amount"), tapId: fare.tap_id }];
+      const [detail, key] = [await this.#findInvalidField(voucher, tap), formatVoucherKey(voucher)];
+      if (detail) await addItem(voucher, { tap, status: "lost", loss: "invalid", detail });
+      else groups.set(key, { voucher, taps: [...(groups.get(key)?.taps ?? []), tap] });
+    }
+    for (const { voucher, taps } of groups.values()) {
+      const record = this.journal.getRecord(voucher);
+      for (const result of mergeTaps(taps, record && { type: record.type, amount: record.payment.amount, tapId: record.tap_id }, capturesOpenHolds)) await addItem(voucher, result);
+    }
+    return items;
+  }
+
+  /** Signs a further capture only after the verified end of the previous one. */
+  async captureVoucher(item: Item): Promise<void> {
+    const { voucher, tap, capture } = item;
+    if (this.journal.getFinalCapture(voucher)) return void (capture.status = "unattributed"); // attributeNumbers compares the vouchers.
+    for (let record = this.journal.getRecord(voucher); ; ) {
+      this.call.signal.throwIfAborted();
+      if (record && record.status !== "pending" && (await this.#explainRefusal(item, record.epoch ?? 0))) return;
+      if (record?.status !== "pending") {
+        record = { status: "pending", payment: await signCapture(this.#networkId, this.key, voucher, tap.amount, await this.#getLastEpoch()), type: tap.type, tap_id: tap.tapId };
+        await this.journal.appendRecord(record);
+      }
+      const submission = await this.call.createSubmission(record.payment);
+      const verdict = await submission.awaitVerdict();
+      if (verdict.kind === "unknown" || verdict.value === "invalid_signature") return void (await submission.buildResult(verdict)); // It throws the cause.
+      // A duplicate has moved no money: another voucher of the reserve has the same reference.
+      record = { ...record, status: verdict.value.status as JournalRecord["status"], epoch: verdict.value.epoch };
+      await submission.buildResult(verdict).catch(() => {}); // The record has the refusal.
+      if (record.status === "final") await this.#setCaptured(capture, "captured", record.payment);
+      await this.journal.appendRecord(record);
+      if (record.status === "final") return;
+    }
+  }
+
+  /** Runs after all captures. It names the voucher that has each used number, and the owners who have signed one twice. */
+  async attributeNumbers(items: readonly Item[]): Promise<void> {
+    const signedKeys = new Map<string, Set<string>>();
+    for (const { voucher } of items.filter(({ capture }) => capture.loss !== "invalid")) {
+      signedKeys.set(formatNumberKey(voucher), (signedKeys.get(formatNumberKey(voucher)) ?? new Set<string>()).add(formatVoucherKey(voucher)));
+    }
+    for (const { voucher, capture } of items.filter(({ capture }) => capture.status === "unattributed")) {
+      const final = this.journal.getFinalCapture(voucher);
+      if (final && formatVoucherKey(getVoucher(final)) === formatVoucherKey(voucher)) await this.#setCaptured(capture, "captured_earlier", final);
+      else if (final) Object.assign(capture, { status: "lost", loss: "number_used", isOwnerDishonest: true, detail: undefined });
+      else if (signedKeys.get(formatNumberKey(voucher))!.size > 1) capture.isOwnerDishonest = true;
+    }
+  }
+
+  async #setCaptured(capture: Capture, status: Capture["status"], signed: SignedPayment): Promise<void> {
+    Object.assign(capture, { status, amount: signed.amount, paymentId: await computePaymentId(this.#networkId, signed), detail: undefined });
+  }
+
+  async #getLastEpoch(): Promise<number> {
+    if (!this.#lastEpoch || performance.now() >= this.#lastEpoch.expiryMillis) {
+      const read = { value: this.call.computeLastEpoch(RESERVE_PAYMENT_LIFETIME_SECONDS), expiryMillis: Infinity };
+      this.#lastEpoch = read;
+      await read.value.finally(() => (read.expiryMillis = performance.now() + (RESERVE_PAYMENT_LIFETIME_SECONDS * 1000) / 2));
+    }
+    return this.#lastEpoch.value;
+  }
+
+  /** Returns false if proven accounts allow another capture. */
+  async #explainRefusal(item: Item, minCheckpoint: number): Promise<boolean> {
+    const { voucher, tap, capture } = item;
+    const { balance, checkpoint } = await this.call.readExistingAccount(capture.reserve, minCheckpoint);
+    const register = await this.call.readAccountOrAbsence(await computeRegisterAddress(capture.reserve, getRegisterIndex(voucher.number)), checkpoint!.number);
+    const getSeconds = (millis = 0) => Math.floor(millis / 1000);
+    Object.assign(capture, classifyRefusal(voucher, tap.amount, {
+      balance, balanceCutoffSeconds: getSeconds(checkpoint!.cutoffMillis), register: register.nextSequence, registerCutoffSeconds: getSeconds(register.checkpoint?.cutoffMillis), nowSeconds: getSeconds(Date.now()),
+    }));
+    if (capture.status === "unattributed" && !this.journal.getFinalCapture(voucher)) await this.#recoverCapture(item);
+    return capture.status !== "unknown";
+  }
+
+  /** Adds the voucher's final capture to the journal if a gateway proves one. Finding none proves nothing. */
+  async #recoverCapture({ voucher, tap, capture }: Item): Promise<void> {
+    const { context, signal } = this.call;
+    const sale = { payee: voucher.operator, amount: tap.amount, reference: voucher.reference, minAmount: 1n };
+    const isSought = ({ payer, amount, expiresAt, ranged }: Payment) =>
+      payer === capture.reserve && ranged?.kind === "capture" && ranged.nonce === voucher.number && expiresAt === voucher.expiresAt && amount <= voucher.amount;
+    const found = await new CheckpointReader(context.roots, context.ranking.gateways, DEFAULT_TIMEOUT_MILLIS, signal).queryGateways(async (gateway, querySignal) => {
+      const value = await findProvenPayment(context, sale, gateway, isSought, querySignal);
+      if (!value) throw new Error("it lists no such capture");
+      return { value, rank: Infinity };
+    }).catch(() => undefined);
+    const payment = found && (await signCapture(this.#networkId, this.key, voucher, found.payment.amount, found.payment.ranged!.lastEpoch));
+    if (payment && (await computePaymentId(this.#networkId, payment)) === found.paymentId) return this.journal.appendRecord({ status: "final", payment, type: tap.type, tap_id: tap.tapId });
+    capture.detail = "this journal has no capture of its number, and no gateway proves one; use the journal that has it, or add an archive as a gateway";
+  }
+}

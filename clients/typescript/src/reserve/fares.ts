@@ -1,0 +1,55 @@
+// The decisions of a depot that need no connection. client/depot_fares.go and depot_losses.go do the same, and share testdata/depot_vectors.json.
+import type { Fare } from "../fare_reader.js";
+import type { Voucher } from "../voucher.js";
+import { CHECKPOINT_TIME_MARGIN_SECONDS, getRegisterExpiry, isCapturable } from "./payments.js";
+
+export interface CaptureState {
+  /**
+   * Only "captured" and "captured_earlier" mean that money has moved. "open" is a hold without its completion, or the reverse. After "unknown", repeat the call.
+   * "unattributed" cannot be captured, because its number is used, and nothing proves by which voucher.
+   */
+  status: "captured" | "captured_earlier" | "open" | "lost" | "unattributed" | "unknown";
+  loss?: "number_used" | "unfunded" | "expired" | "second_exit" | "invalid";
+  /** It is proven: the owner has signed a number twice, reused a register early, or signed more than the reserve holds. */
+  isOwnerDishonest?: boolean;
+}
+
+/** What counts of a fare, once its voucher is known. */
+export interface Tap {
+  type: Fare["type"];
+  amount: bigint;
+  tapId?: string;
+}
+
+const PRECEDENCE: Fare["type"][] = ["hold", "completion", "single"];
+
+/** Returns the results for the distinct taps of one voucher. The first has the amount that counts: that of the journal, a single fare, the highest completion, or a hold. */
+export function mergeTaps(taps: readonly Tap[], journaled: Tap | undefined, capturesOpenHolds: boolean): (CaptureState & { tap: Tap })[] {
+  const compareTaps = (a: Tap, b: Tap) => PRECEDENCE.indexOf(a.type) - PRECEDENCE.indexOf(b.type) || Number(a.amount - b.amount);
+  const chosen = journaled ?? taps.reduce((best, tap) => (compareTaps(tap, best) > 0 ? tap : best));
+  // A completion is due only with its hold, because an owner can show the voucher of a dearer single fare at an exit.
+  const isDue = journaled || chosen.type === "single" || (chosen.type === "completion" && taps.some(({ type }) => type === "hold"));
+  if (!isDue && !capturesOpenHolds) return [{ tap: chosen, status: "open" }];
+  // A hold that is captured in full has paid for any exit.
+  const secondExits = taps.filter(({ type, tapId }) => type === "completion" && chosen.type !== "hold" && (chosen.type === "single" || tapId !== chosen.tapId));
+  return [{ tap: chosen, status: "unknown" }, ...secondExits.map((tap) => ({ tap, status: "lost", loss: "second_exit" }) as const)];
+}
+
+/** The proven state after a refused capture. The register is read after the balance, so it reflects every capture that has lowered that. */
+export interface RefusalEvidence {
+  balance: bigint;
+  balanceCutoffSeconds: number;
+  register: bigint;
+  registerCutoffSeconds: number;
+  nowSeconds: number;
+}
+
+/** Returns "unknown" if another capture can succeed. A register that forbids the voucher proves no loss, because its own capture can have set it. */
+export function classifyRefusal(voucher: Pick<Voucher, "number" | "expiresAt">, amount: bigint, evidence: RefusalEvidence): CaptureState {
+  const { balance, balanceCutoffSeconds, register, registerCutoffSeconds, nowSeconds } = evidence;
+  // From the expiry on, an honest owner releases the balance and uses the register again.
+  const precedesExpiry = (cutoffSeconds: number) => cutoffSeconds + CHECKPOINT_TIME_MARGIN_SECONDS < voucher.expiresAt;
+  if (!isCapturable(voucher, register)) return { status: "unattributed", isOwnerDishonest: getRegisterExpiry(register) !== voucher.expiresAt && precedesExpiry(registerCutoffSeconds) };
+  if (Math.max(nowSeconds, balanceCutoffSeconds) >= voucher.expiresAt) return { status: "lost", loss: "expired" };
+  return balance < amount ? { status: "lost", loss: "unfunded", isOwnerDishonest: precedesExpiry(balanceCutoffSeconds) } : { status: "unknown" };
+}

@@ -1,0 +1,61 @@
+// A depot's record of its captures. It has the lines of the journal of client/depot.go.
+import type { Fare } from "../fare_reader.js";
+import { type SignedPayment, formatPayment, parsePayment } from "../payment.js";
+import type { Voucher } from "../voucher.js";
+import type { WalletStorage } from "../wallet/storage.js";
+import { getVoucher } from "./payments.js";
+
+/** The latest capture of a voucher, with the type and the tap_id of the fare whose amount it captures. */
+export interface JournalRecord {
+  status: "pending" | "final" | "refused" | "duplicate";
+  payment: SignedPayment;
+  /** That of the outcome. No earlier checkpoint can explain a refusal, because it can precede a deposit. */
+  epoch?: number;
+  type: Fare["type"];
+  tap_id?: string;
+}
+
+export const formatNumberKey = ({ owner, operator, voucherKey, number, expiresAt }: Voucher): string => `${owner} ${operator} ${voucherKey} ${number} ${expiresAt}`;
+/** Covers the signed fields. */
+export const formatVoucherKey = (voucher: Voucher): string => `${formatNumberKey(voucher)} ${voucher.amount} ${voucher.reference}`;
+
+export class CaptureJournal {
+  readonly #records = new Map<string, JournalRecord>();
+  readonly #finalCaptures = new Map<string, SignedPayment>();
+  #unwrittenLines: string[] = [];
+  #lastWrite: Promise<void> = Promise.resolve();
+
+  constructor(private readonly storage: Pick<WalletStorage, "appendLines">, lines: readonly string[]) {
+    for (const line of lines.filter((text) => text.trim())) {
+      const record = JSON.parse(line);
+      if (!record?.payment) throw new RangeError('a line lacks the field "payment", so the storage is no journal of captures');
+      this.#indexRecord({ ...record, payment: parsePayment(JSON.stringify(record.payment)) });
+    }
+  }
+
+  getRecord(voucher: Voucher): JournalRecord | undefined {
+    return this.#records.get(formatVoucherKey(voucher));
+  }
+
+  /** Returns the final capture of the voucher's number, which can be that of another voucher. */
+  getFinalCapture(voucher: Voucher): SignedPayment | undefined {
+    return this.#finalCaptures.get(formatNumberKey(voucher));
+  }
+
+  /** Resolves once record is durable. Records that arrive during a write share the next one, and none follows a failed one. */
+  appendRecord(record: JournalRecord): Promise<void> {
+    if (this.#indexRecord(record) && this.#unwrittenLines.push(JSON.stringify({ ...record, payment: JSON.parse(formatPayment(record.payment)) })) === 1) {
+      this.#lastWrite = this.#lastWrite.then(() => this.storage.appendLines(this.#unwrittenLines.splice(0)));
+    }
+    return this.#lastWrite;
+  }
+
+  /** Omits a second final capture of a number. That is the first one again, found for a voucher that differs only in its amount. */
+  #indexRecord(record: JournalRecord): boolean {
+    const voucher = getVoucher(record.payment);
+    if (record.status === "final" && this.getFinalCapture(voucher)) return false;
+    if (record.status === "final") this.#finalCaptures.set(formatNumberKey(voucher), record.payment);
+    this.#records.set(formatVoucherKey(voucher), record);
+    return true;
+  }
+}

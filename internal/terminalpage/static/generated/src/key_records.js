@@ -1,0 +1,46 @@
+import { decodeAddress, encodeAddress } from "./address.js";
+import { computeHash, concatenateBytes, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
+export const KEY_RECORD_TYPES = { firstRecovery: 1, nextRecovery: 2, signer: 3 };
+const TRANSFER_LIFETIME_SECONDS = 60;
+export class KeyRecordedError extends Error {
+    name = "KeyRecordedError";
+}
+export async function computeKeyRecord(type, account, accountIndex, key) {
+    const hash = await computeHash(encodeText("voltra/key-record/1"), decodeAddress(account), decodeAddress(key));
+    return encodeAddress(concatenateBytes(encodeText("voltra/"), [type], encodeUint64(BigInt(accountIndex)).subarray(4), hash.subarray(0, 20)));
+}
+export async function sendTransfer(call, wallet, payee, amount, reference) {
+    const lastEpoch = await call.computeLastEpoch(TRANSFER_LIFETIME_SECONDS);
+    return wallet.sendPayment({ payee, amount, minAmount: 1n, reference, expiresAt: Math.floor(Date.now() / 1000) + TRANSFER_LIFETIME_SECONDS, lastEpoch }, call.options);
+}
+function deriveTransferReference(sequence) {
+    return encodeHex(concatenateBytes(encodeText("voltra/k"), encodeUint64(sequence)));
+}
+export async function createKeyRecord(call, wallet, type, account, key) {
+    const [deposit, { index }] = [call.context.network.getMinFirstDeposit(), await call.readAccount(account)];
+    if (index === undefined)
+        throw new RangeError(`no gateway proves an account for ${account}; it needs a first deposit`);
+    const record = await computeKeyRecord(type, account, index, key);
+    if ((await call.readAccount(record)).isVerified)
+        throw new KeyRecordedError(`the ledger has already recorded the key ${key} for account ${account}`);
+    const result = await sendTransfer(call, wallet, record, deposit, deriveTransferReference(0n));
+    await call.readExistingAccount(record, result.epoch).catch((cause) => {
+        throw new Error(`the key record is final, and takes effect with checkpoint ${result.epoch + 1}, which no gateway has proven`, { cause });
+    });
+    return result;
+}
+export async function setRecoveryAccount(call, wallet, account, recovery) {
+    if (recovery === account)
+        throw new RangeError("the recovery account must differ from the account");
+    const [deposit, funds] = [call.context.network.getMinFirstDeposit(), await call.readAccount(recovery)];
+    const type = account === wallet.address ? KEY_RECORD_TYPES.firstRecovery : KEY_RECORD_TYPES.nextRecovery;
+    const result = await createKeyRecord(call, wallet, type, account, recovery).catch((error) => (error instanceof KeyRecordedError ? error : Promise.reject(error)));
+    if (funds.balance < deposit) {
+        await sendTransfer(call, wallet, recovery, deposit - funds.balance, deriveTransferReference(funds.nextSequence)).catch((cause) => {
+            throw new Error(`the recovery account is set, but it needs ${deposit} minor units to replace a key`, { cause });
+        });
+    }
+    if (result instanceof KeyRecordedError)
+        throw result;
+    return result;
+}

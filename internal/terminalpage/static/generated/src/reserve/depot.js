@@ -1,0 +1,144 @@
+import { RESERVE_PAYMENT_LIFETIME_SECONDS } from "../certified_call.js";
+import { CheckpointReader } from "../checkpoint.js";
+import { computePaymentId } from "../payment.js";
+import { DEFAULT_TIMEOUT_MILLIS } from "../submission.js";
+import { parseUint64 } from "../values.js";
+import { computeReserveAddress, hasValidSignatures, parseVoucher } from "../voucher.js";
+import { findProvenPayment } from "../wait_request.js";
+import { classifyRefusal, mergeTaps } from "./fares.js";
+import { CaptureJournal, formatNumberKey, formatVoucherKey } from "./journal.js";
+import { computeRegisterAddress, getRegisterIndex, getVoucher, signCapture } from "./payments.js";
+const MAX_CONCURRENT_CAPTURES = 128;
+export const CAPTURE_TIMEOUT_MILLIS = 600_000;
+export async function captureFares(call, options, fares) {
+    const depot = new Depot(call, options.key, new CaptureJournal(options.journal, await options.journal.readLines()));
+    const items = await depot.mergeFares(fares, options.capturesOpenHolds === true);
+    const dueItems = items.filter(({ capture }) => capture.status === "unknown").values();
+    await Promise.all(Array.from({ length: MAX_CONCURRENT_CAPTURES }, async () => {
+        for (const item of dueItems)
+            await depot.captureVoucher(item).catch((error) => void (item.capture.detail = `${error?.message ?? error}`));
+    }));
+    await depot.attributeNumbers(items);
+    return items.map(({ capture }) => capture);
+}
+class Depot {
+    call;
+    key;
+    journal;
+    #networkId;
+    #lastEpoch;
+    constructor(call, key, journal) {
+        this.call = call;
+        this.key = key;
+        this.journal = journal;
+        this.#networkId = call.context.network.id;
+    }
+    async #findInvalidField(voucher, { type, amount }) {
+        if (!["single", "hold", "completion"].includes(type))
+            return 'type must be "single", "hold" or "completion"';
+        if (voucher.operator !== this.key.address)
+            return `its operator is ${voucher.operator}, expected ${this.key.address}`;
+        if (amount === 0n || amount > voucher.amount)
+            return `it covers 1 to ${voucher.amount} minor units, and the fare is ${amount}`;
+        return (await hasValidSignatures(this.#networkId, voucher)) ? undefined : "it or its endorsement is not signed for this reserve on this network";
+    }
+    async mergeFares(fares, capturesOpenHolds) {
+        const [items, groups] = [[], new Map()];
+        const addItem = async (voucher, { tap, ...state }) => {
+            const { owner, number, reference } = voucher;
+            items.push({ voucher, tap, capture: { reserve: await computeReserveAddress(voucher), owner, number, reference, amount: tap.amount, ...state } });
+        };
+        for (const fare of new Map(fares.map((fare) => [`${fare.type} ${fare.amount} ${fare.voucher} ${fare.tap_id}`, fare])).values()) {
+            const [voucher, tap] = [parseVoucher(fare.voucher), { type: fare.type, amount: parseUint64(fare.amount, "amount"), tapId: fare.tap_id }];
+            const [detail, key] = [await this.#findInvalidField(voucher, tap), formatVoucherKey(voucher)];
+            if (detail)
+                await addItem(voucher, { tap, status: "lost", loss: "invalid", detail });
+            else
+                groups.set(key, { voucher, taps: [...(groups.get(key)?.taps ?? []), tap] });
+        }
+        for (const { voucher, taps } of groups.values()) {
+            const record = this.journal.getRecord(voucher);
+            for (const result of mergeTaps(taps, record && { type: record.type, amount: record.payment.amount, tapId: record.tap_id }, capturesOpenHolds))
+                await addItem(voucher, result);
+        }
+        return items;
+    }
+    async captureVoucher(item) {
+        const { voucher, tap, capture } = item;
+        if (this.journal.getFinalCapture(voucher))
+            return void (capture.status = "unattributed");
+        for (let record = this.journal.getRecord(voucher);;) {
+            this.call.signal.throwIfAborted();
+            if (record && record.status !== "pending" && (await this.#explainRefusal(item, record.epoch ?? 0)))
+                return;
+            if (record?.status !== "pending") {
+                record = { status: "pending", payment: await signCapture(this.#networkId, this.key, voucher, tap.amount, await this.#getLastEpoch()), type: tap.type, tap_id: tap.tapId };
+                await this.journal.appendRecord(record);
+            }
+            const submission = await this.call.createSubmission(record.payment);
+            const verdict = await submission.awaitVerdict();
+            if (verdict.kind === "unknown" || verdict.value === "invalid_signature")
+                return void (await submission.buildResult(verdict));
+            record = { ...record, status: verdict.value.status, epoch: verdict.value.epoch };
+            await submission.buildResult(verdict).catch(() => { });
+            if (record.status === "final")
+                await this.#setCaptured(capture, "captured", record.payment);
+            await this.journal.appendRecord(record);
+            if (record.status === "final")
+                return;
+        }
+    }
+    async attributeNumbers(items) {
+        const signedKeys = new Map();
+        for (const { voucher } of items.filter(({ capture }) => capture.loss !== "invalid")) {
+            signedKeys.set(formatNumberKey(voucher), (signedKeys.get(formatNumberKey(voucher)) ?? new Set()).add(formatVoucherKey(voucher)));
+        }
+        for (const { voucher, capture } of items.filter(({ capture }) => capture.status === "unattributed")) {
+            const final = this.journal.getFinalCapture(voucher);
+            if (final && formatVoucherKey(getVoucher(final)) === formatVoucherKey(voucher))
+                await this.#setCaptured(capture, "captured_earlier", final);
+            else if (final)
+                Object.assign(capture, { status: "lost", loss: "number_used", isOwnerDishonest: true, detail: undefined });
+            else if (signedKeys.get(formatNumberKey(voucher)).size > 1)
+                capture.isOwnerDishonest = true;
+        }
+    }
+    async #setCaptured(capture, status, signed) {
+        Object.assign(capture, { status, amount: signed.amount, paymentId: await computePaymentId(this.#networkId, signed), detail: undefined });
+    }
+    async #getLastEpoch() {
+        if (!this.#lastEpoch || performance.now() >= this.#lastEpoch.expiryMillis) {
+            const read = { value: this.call.computeLastEpoch(RESERVE_PAYMENT_LIFETIME_SECONDS), expiryMillis: Infinity };
+            this.#lastEpoch = read;
+            await read.value.finally(() => (read.expiryMillis = performance.now() + (RESERVE_PAYMENT_LIFETIME_SECONDS * 1000) / 2));
+        }
+        return this.#lastEpoch.value;
+    }
+    async #explainRefusal(item, minCheckpoint) {
+        const { voucher, tap, capture } = item;
+        const { balance, checkpoint } = await this.call.readExistingAccount(capture.reserve, minCheckpoint);
+        const register = await this.call.readAccountOrAbsence(await computeRegisterAddress(capture.reserve, getRegisterIndex(voucher.number)), checkpoint.number);
+        const getSeconds = (millis = 0) => Math.floor(millis / 1000);
+        Object.assign(capture, classifyRefusal(voucher, tap.amount, {
+            balance, balanceCutoffSeconds: getSeconds(checkpoint.cutoffMillis), register: register.nextSequence, registerCutoffSeconds: getSeconds(register.checkpoint?.cutoffMillis), nowSeconds: getSeconds(Date.now()),
+        }));
+        if (capture.status === "unattributed" && !this.journal.getFinalCapture(voucher))
+            await this.#recoverCapture(item);
+        return capture.status !== "unknown";
+    }
+    async #recoverCapture({ voucher, tap, capture }) {
+        const { context, signal } = this.call;
+        const sale = { payee: voucher.operator, amount: tap.amount, reference: voucher.reference, minAmount: 1n };
+        const isSought = ({ payer, amount, expiresAt, ranged }) => payer === capture.reserve && ranged?.kind === "capture" && ranged.nonce === voucher.number && expiresAt === voucher.expiresAt && amount <= voucher.amount;
+        const found = await new CheckpointReader(context.roots, context.ranking.gateways, DEFAULT_TIMEOUT_MILLIS, signal).queryGateways(async (gateway, querySignal) => {
+            const value = await findProvenPayment(context, sale, gateway, isSought, querySignal);
+            if (!value)
+                throw new Error("it lists no such capture");
+            return { value, rank: Infinity };
+        }).catch(() => undefined);
+        const payment = found && (await signCapture(this.#networkId, this.key, voucher, found.payment.amount, found.payment.ranged.lastEpoch));
+        if (payment && (await computePaymentId(this.#networkId, payment)) === found.paymentId)
+            return this.journal.appendRecord({ status: "final", payment, type: tap.type, tap_id: tap.tapId });
+        capture.detail = "this journal has no capture of its number, and no gateway proves one; use the journal that has it, or add an archive as a gateway";
+    }
+}

@@ -1,0 +1,41 @@
+import { formatPayment, parsePayment } from "../payment.js";
+import { getVoucher } from "./payments.js";
+export const formatNumberKey = ({ owner, operator, voucherKey, number, expiresAt }) => `${owner} ${operator} ${voucherKey} ${number} ${expiresAt}`;
+export const formatVoucherKey = (voucher) => `${formatNumberKey(voucher)} ${voucher.amount} ${voucher.reference}`;
+export class CaptureJournal {
+    storage;
+    #records = new Map();
+    #finalCaptures = new Map();
+    #unwrittenLines = [];
+    #lastWrite = Promise.resolve();
+    constructor(storage, lines) {
+        this.storage = storage;
+        for (const line of lines.filter((text) => text.trim())) {
+            const record = JSON.parse(line);
+            if (!record?.payment)
+                throw new RangeError('a line lacks the field "payment", so the storage is no journal of captures');
+            this.#indexRecord({ ...record, payment: parsePayment(JSON.stringify(record.payment)) });
+        }
+    }
+    getRecord(voucher) {
+        return this.#records.get(formatVoucherKey(voucher));
+    }
+    getFinalCapture(voucher) {
+        return this.#finalCaptures.get(formatNumberKey(voucher));
+    }
+    appendRecord(record) {
+        if (this.#indexRecord(record) && this.#unwrittenLines.push(JSON.stringify({ ...record, payment: JSON.parse(formatPayment(record.payment)) })) === 1) {
+            this.#lastWrite = this.#lastWrite.then(() => this.storage.appendLines(this.#unwrittenLines.splice(0)));
+        }
+        return this.#lastWrite;
+    }
+    #indexRecord(record) {
+        const voucher = getVoucher(record.payment);
+        if (record.status === "final" && this.getFinalCapture(voucher))
+            return false;
+        if (record.status === "final")
+            this.#finalCaptures.set(formatNumberKey(voucher), record.payment);
+        this.#records.set(formatVoucherKey(voucher), record);
+        return true;
+    }
+}
