@@ -38,6 +38,8 @@ Neither did it see a capture after the deadline, or run the scenario `retail`.
 | A list with an ended grant blamed a gateway that is no archive | Go prefers the archive's failure, and TypeScript names all |
 | The manual said to use the new key with every command, which starts a new wallet file. After `--confirm-unpaid`, that would repeat lists and refunds | It says to keep the file |
 
+Later changes fixed [the false losses of a new journal](bugs/kb1100-false-losses.md), and let `payment refund` take the rows of a statement (KB1102).
+
 ## Files as people save them
 
 Of 57 variants of a list of payments, none paid a row again: 23 were recognized as paid, and the others got an error with the cause, except one whose path broke the test's own shell command.
@@ -58,6 +60,5 @@ The changelog lacked three breaks: an earlier client's lookup by ID fails with t
 
 ## Open
 
-- KB1101. Gateways decline the old key's payment, and also the shop's void of it. After the expiry and any `last_epoch`, a submission got its verified refusal.
-- KB1102. A row of `statement list --json` has the fields of the payment, but not in the form that `payment refund` reads.
+- [KB1101](key-replacement.md#a-payment-of-the-old-key): a payment of a replaced key has no prompt refusal.
 - A list has whole checkpoints, and TypeScript verifies a payment in 0.3 to 0.9 ms. So its list of the newest 20 took up to 4.9 s after a burst.

@@ -28,3 +28,12 @@ The costs: each record locks the deposit for ever, and the old key can spend for
 - The first design ordered records by index, and a checkpoint creates accounts in the order of their key bytes. A review showed that a thief could grind a record that sorts before one that is already final. Records now follow the order of their payments.
 - The first restore read every created key again, serially. It now finds the records while it verifies each chunk.
 - A voucher key is not replaced with its owner's key, or a rider could revoke the vouchers that buses hold.
+
+## A payment of the old key
+
+Gateways decline it, and also the shop's void of it, so it has no verified refusal before its expiry or its last epoch (KB1101). It can never become final, so only the answer is late. Two fixes were rejected by argument:
+
+| Option | Why not |
+|---|---|
+| Accept the payee's void of a payment that an earlier key has signed | A thief with the old key signs payments to an own account and voids them. That spends the account's coins for ever, and refuses the owner's exact payments |
+| The client takes a proof of the later key record as the refusal | It does not show that the payment was not final before that record |

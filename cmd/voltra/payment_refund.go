@@ -1,10 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,7 +33,8 @@ func newPaymentRefundCommand() *cobra.Command {
 		Use:   "refund SALE --id REFUND_ID (--key FILE | --service URL --token FILE)",
 		Short: "Pay all or part of a sale back to its payer, once",
 		Long: "Verify a sale, pay all or part of it back to its payer, and verify that payment. SALE is a file with the receipt\n" +
-			"or the signed payment, or the request URI. A sale that the gateways have forgotten needs its receipt.\n\n" +
+			"or the signed payment, the output of 'statement list --json' or one row of it, or the request URI.\n" +
+			"A sale that the gateways have forgotten needs its receipt, or an archive as a gateway.\n\n" +
 			"Repeating the command with the same --id pays nothing, and a further refund needs its own. The refunds of a sale\n" +
 			"never exceed its amount. Both hold within one wallet file, so several tills share one 'voltra refund-service'." + exitCodeHelp +
 			"\nExit code 3 with the status declined means that nothing was signed.",
@@ -45,7 +48,7 @@ func newPaymentRefundCommand() *cobra.Command {
 	flags.addConfirmationFlag(command)
 	command.Flags().StringVar(&flags.id, "id", "", "refund ID, which no other refund of the sale's reference has")
 	command.Flags().StringVar(&flags.amount, "amount", "", "amount, such as 1.00 (default: that of the sale)")
-	command.Flags().StringVar(&flags.paymentID, "payment", "", "ID of the payment to refund, if SALE is a request URI with several")
+	command.Flags().StringVar(&flags.paymentID, "payment", "", "ID of the payment to refund, if SALE is a statement or a request URI with several")
 	command.Flags().StringVar(&flags.serviceURL, "service", "", "base URL of the shop's refund service, instead of --key")
 	command.Flags().StringVar(&flags.tokenPath, "token", "", "file with this till's token for --service")
 	command.MarkFlagsOneRequired("key", "service")
@@ -68,9 +71,7 @@ func (f *refundFlags) runRefund(command *cobra.Command, sale string) (err error)
 		if request, err = payment.ParseRequest(sale); err != nil {
 			return cli.ExitError{Code: cli.ExitUsage, Err: err}
 		}
-	} else if f.paymentID != "" {
-		return cli.NewUsageError("--payment needs a request URI as SALE, because a file names its payment")
-	} else if refund.Sale, refund.Receipt, err = readSaleFile(command, sale); err != nil {
+	} else if refund.Sale, refund.Receipt, err = readSaleFile(command, sale, f.paymentID); err != nil {
 		return err
 	}
 	run := func(session clientSession, pay func() (payment.Signed, client.Result, error)) error {
@@ -109,21 +110,58 @@ func (f *refundFlags) runRefund(command *cobra.Command, sale string) (err error)
 	})
 }
 
-// readSaleFile reads the output of 'receipt fetch' or a signed payment.
-func readSaleFile(command *cobra.Command, path string) (sale payment.Signed, proof *payment.Receipt, err error) {
+// readSaleFile reads the output of 'receipt fetch', a signed payment, or the row of a statement that paymentID selects.
+func readSaleFile(command *cobra.Command, path, paymentID string) (sale payment.Signed, proof *payment.Receipt, err error) {
 	content, err := inputfile.ReadFileOrStdin(command.InOrStdin(), path, maxInputFileBytes)
 	if err != nil {
 		return sale, nil, err
 	}
+	if rows := decodeStatementRows(content); len(rows) > 0 {
+		sale.Payment, err = selectStatementRow(rows, paymentID)
+		return sale, nil, err
+	} else if paymentID != "" {
+		return sale, nil, cli.NewUsageError("--payment needs a request URI or the rows of a statement as SALE, and %s has none", path)
+	}
 	if file, err := decodeReceiptFile(content); err == nil && file.Payment == nil {
-		return sale, nil, cli.NewUsageError("%s proves only a payment ID, and names no payer; fetch the receipt by the signed payment, or with --request", path)
+		return sale, nil, cli.NewUsageError("%s proves only a payment ID, and names no payer; pass the output of 'statement list --json' with --payment", path)
 	} else if err == nil {
 		return *file.Payment, file.Receipt, nil
 	}
 	if err := json.Unmarshal(content, &sale); err != nil {
-		return sale, nil, fmt.Errorf("%s holds neither a receipt nor a payment: %w", path, err)
+		return sale, nil, fmt.Errorf("%s holds neither a receipt, a payment nor a row of a statement: %w", path, err)
 	}
 	return sale, nil, nil
+}
+
+// decodeStatementRows accepts one row, or the groups of 'statement list --json' and 'statement follow --json'. It returns none for other content.
+func decodeStatementRows(content []byte) (rows []client.HistoryEntry) {
+	for decoder := json.NewDecoder(bytes.NewReader(content)); ; {
+		var value struct {
+			client.HistoryEntry
+			Payments []client.HistoryEntry `json:"payments"`
+		}
+		if decoder.Decode(&value) != nil {
+			return rows
+		}
+		if rows = append(rows, value.Payments...); value.ExpiresAtSeconds != 0 {
+			rows = append(rows, value.HistoryEntry)
+		}
+	}
+}
+
+// selectStatementRow does not verify the row, because the refund verifies its sale.
+func selectStatementRow(rows []client.HistoryEntry, paymentID string) (payment.Payment, error) {
+	if paymentID == "" && len(rows) > 1 {
+		return payment.Payment{}, cli.NewUsageError("the statement has %d payments; select one with --payment", len(rows))
+	}
+	index := slices.IndexFunc(rows, func(row client.HistoryEntry) bool {
+		return paymentID == "" || strings.EqualFold(row.PaymentID.String(), paymentID)
+	})
+	if index < 0 {
+		return payment.Payment{}, cli.NewUsageError("--payment is %.70q, and none of the %d payments of the statement has that ID", paymentID, len(rows))
+	}
+	fields, err := rows[index].GetFields()
+	return *fields, err
 }
 
 // findSalePayment returns the verified payment of request that --payment selects, or else its only one.

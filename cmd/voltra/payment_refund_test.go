@@ -3,7 +3,9 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 
@@ -26,6 +28,22 @@ func checkRefundWithKey(f *payerFixture) {
 	refund(cli.ExitSuccess, `"repeat": true`, receiptPath, "--id", "1", "--amount", "1")
 	refund(cli.ExitRefused, client.CodeRefundExceedsSale, receiptPath, "--id", "3")
 	f.requireShopBalance(150)
+
+	// The list has the two refunds, and then the sale.
+	var history client.History
+	listPath, rowPath := f.getPath("list.json"), f.getPath("row.json")
+	for len(history.Payments) < 3 {
+		list := f.requireExit(cli.ExitSuccess, "statement", "list", f.shop, "--json", "--key", f.getPath("shop.key"), "--devnet", filepath.Dir(f.network.GetManifestPath()))
+		require.NoError(f, json.Unmarshal([]byte(list), &history))
+		require.NoError(f, os.WriteFile(listPath, []byte(list), 0o600))
+	}
+	row, err := json.Marshal(history.Payments[2])
+	require.NoError(f, err)
+	require.NoError(f, os.WriteFile(rowPath, row, 0o600))
+	f.requireFailure(cli.ExitUsage, "select one with --payment", "payment", "refund", listPath, "--key", f.getPath("shop.key"), "--id", "4")
+	refund(cli.ExitSuccess, `"final"`, listPath, "--id", "4", "--amount", "1", "--payment", history.Payments[2].PaymentID.String())
+	refund(cli.ExitRefused, client.CodeRefundExceedsSale, rowPath, "--id", "5", "--amount", "0.51")
+	f.requireShopBalance(50)
 }
 
 // startRefundService returns the process and its URL.
