@@ -38,7 +38,7 @@ func (c *Client) isOrderCurrent(attestors attestorOrder) bool {
 
 // getCertificateClock returns zero on a slow link, where attestations arrive sooner because they are a quarter smaller.
 func (c *Client) getCertificateClock() time.Time {
-	if c.link.isSlow() {
+	if c.link.hasSlowBody() {
 		return time.Time{}
 	}
 	return time.Now()

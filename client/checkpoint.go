@@ -136,19 +136,17 @@ func (c *Client) decodeHeader(encoded []byte) (*ledger.Header, error) {
 }
 
 // certifyHeader verifies the certificate of header, which it fetches from gateway unless the client has verified it before.
-// A concurrent fetch of that certificate gets a third of the remaining time, because its gateway can stall. ctx must have a deadline.
+// ctx must have a deadline.
 func (c *Client) certifyHeader(ctx context.Context, gateway string, header *ledger.Header) error {
 	root := c.certified.getRoot(header.ComputeRoot())
 	if root.isVerified.Load() {
 		return nil
 	}
-	deadline, _ := ctx.Deadline()
-	select {
-	case root.fetchLock <- struct{}{}:
-		defer func() { <-root.fetchLock }()
-	case <-time.After(time.Until(deadline) / 3):
-	case <-ctx.Done():
+	lock := root.fetchLock
+	if !c.allowsConcurrentProofs() { // Other gateways can name other checkpoints.
+		lock = c.downloadLock
 	}
+	defer c.awaitDownloadTurn(ctx, lock)()
 	if root.isVerified.Load() {
 		return nil
 	}

@@ -65,6 +65,7 @@ type Client struct {
 	cancelRequests   context.CancelFunc
 	checks           gatewayChecks
 	link             linkMeter
+	downloadLock     chan struct{} // capacity 1; see awaitDownloadTurn
 	certified        certifiedRoots
 	updates          updateDownloads
 	contestedLimiter *rate.Limiter
@@ -106,7 +107,7 @@ func New(config Config) (*Client, error) {
 		GatewayCount: len(gateways), ValidatorCount: config.Network.getValidatorCount(), Random: rand.New(rand.NewChaCha8(seed)),
 	})}
 	c.checks.dates, c.checks.networkCheckTimes = map[string]dateSample{}, map[string]time.Time{}
-	c.updates.lock = make(chan struct{}, 1)
+	c.updates.lock, c.downloadLock = make(chan struct{}, 1), make(chan struct{}, 1)
 	c.contestedLimiter = rate.NewLimiter(maxContestedPollRate, maxContestedPollRate)
 	if config.HTTPClient != nil {
 		c.httpClient = *config.HTTPClient

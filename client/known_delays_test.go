@@ -3,7 +3,6 @@ package client
 import (
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,24 +45,6 @@ func TestSubmissionReachesAnArchiveBeyondTheSixteenthGateway(t *testing.T) {
 			writeJSON(writer, http.StatusAccepted, payment.Response{PaymentID: signed.ComputeID(f.GetID()), IsForgotten: true})
 		}}, maxQueryGatewayCount)
 		_, err := f.newClient(t, append(validators, f.serveHonestly)...).Submit(t.Context(), signed, ExpectAnySale())
-		require.NoError(t, err)
-	})
-}
-
-func TestReceiptOnASlowLinkIsFetchedOnce(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB590", "count of receipts") {
-		return
-	}
-	runWithLargeNetwork(t, func(t *testing.T, n *largeNetwork) {
-		var receiptCount atomic.Int64
-		proof := n.buildReceipt(payment.ID{1}, n.quorum)
-		serveReceipt := func(writer http.ResponseWriter, _ *http.Request) {
-			receiptCount.Add(1)
-			writeJSON(writer, http.StatusOK, proof)
-		}
-		c := newSlowLink().connectClient(t, n.buildConfig(), "https", serveReceipt, serveReceipt, serveReceipt)
-		_, err := c.FetchReceipt(limitTime(t, 20*time.Second), proof.PaymentID)
-		require.EqualValues(t, 1, receiptCount.Load(), "count of receipts")
 		require.NoError(t, err)
 	})
 }

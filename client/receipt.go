@@ -83,7 +83,7 @@ func (c *Client) FetchRequestReceipt(ctx context.Context, fields *payment.Paymen
 func (c *Client) awaitReceipt(ctx context.Context, gateway string, id payment.ID) (payment.Receipt, error) {
 	var lastFailure error
 	for interval := pollInterval; ; interval = min(interval+interval/4, 4*pollInterval) {
-		proof, err := c.fetchReceipt(ctx, gateway, id, Sale{})
+		proof, err := c.fetchReceiptInTurn(ctx, gateway, id)
 		delay := interval
 		if failure, hasStatus := errors.AsType[*statusError](err); hasStatus {
 			delay, err = max(interval, min(failure.retryAfter, failover.WaitSlice)), c.explainNotFound(ctx, gateway, err)
@@ -100,6 +100,19 @@ func (c *Client) awaitReceipt(ctx context.Context, gateway string, id payment.ID
 			return proof, lastFailure
 		}
 	}
+}
+
+// fetchReceiptInTurn downloads one receipt at a time unless the link is fast. The check of the network measures the link, and opens the connection.
+func (c *Client) fetchReceiptInTurn(ctx context.Context, gateway string, id payment.ID) (payment.Receipt, error) {
+	if !c.allowsConcurrentProofs() {
+		if err := c.checkNetwork(ctx, gateway); err != nil {
+			return payment.Receipt{}, err
+		}
+	}
+	if !c.allowsConcurrentProofs() {
+		defer c.awaitDownloadTurn(ctx, c.downloadLock)()
+	}
+	return c.fetchReceipt(ctx, gateway, id, Sale{})
 }
 
 func (c *Client) fetchReceipt(ctx context.Context, gateway string, id payment.ID, expected Sale) (payment.Receipt, error) {

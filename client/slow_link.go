@@ -21,6 +21,10 @@ const (
 	proofStartTimeout = 3 * maxFastDuration
 	// A proof of up to maxSmallValidatorCount validators is below minLargeBodyBytes, which take maxFastDuration at 64 kbit/s.
 	maxSmallValidatorCount, minLargeBodyBytes = 64, 4000
+	// resultDelay lets a call that has its result cancel the downloads that wait.
+	resultDelay = 10 * time.Millisecond
+	// slowVoteDuration is the time of a signature in base64 at 64 kbit/s, and a quarter more for headers and the round trip.
+	slowVoteDuration = 64 * 4 / 3 * 8 * time.Second / 64_000 * 5 / 4
 )
 
 // linkMeter classifies the client's own link. One gateway cannot make a fast link appear slow.
@@ -52,14 +56,35 @@ func (m *linkMeter) isFast() bool {
 	return !m.isCongested && time.Since(m.fastResponseTime) < fastLinkLifetime
 }
 
-func (m *linkMeter) isSlow() bool {
+// hasSlowBody needs only one gateway, because a client that fetches one proof at a time gets all of them from its best one.
+func (m *linkMeter) hasSlowBody() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.isCongested
+	return m.slowBodyHost != ""
 }
 
 func (c *Client) allowsConcurrentProofs() bool {
 	return c.config.TrustGateways || c.config.Network.getValidatorCount() <= maxSmallValidatorCount || c.link.isFast()
+}
+
+// awaitDownloadTurn precedes the download of a checkpoint's certificate, which has 103 kB with 2,000 validators. It takes lock, or waits for the
+// holder, whose gateway can stall: for a third of the remaining time, or on a slow link for the whole transfer if that fits. ctx must have a deadline.
+func (c *Client) awaitDownloadTurn(ctx context.Context, lock chan struct{}) (releaseLock func()) {
+	deadline, _ := ctx.Deadline()
+	timeout, transferTime := time.Until(deadline)/3, time.Duration(c.config.Network.state.Load().GetLatest().Parameters.Quorum)*slowVoteDuration
+	if !c.allowsConcurrentProofs() && transferTime < time.Until(deadline) {
+		timeout = max(timeout, transferTime)
+	}
+	select {
+	case lock <- struct{}{}:
+		if lock != c.downloadLock {
+			return func() { <-lock }
+		}
+		return func() { time.AfterFunc(resultDelay, func() { <-lock }) }
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	return func() {}
 }
 
 type restartTimerKey struct{}

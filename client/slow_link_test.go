@@ -12,7 +12,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/agreement"
+	"voltra.dev/voltra/internal/batchcert"
+	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/merkle"
+	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/payment"
 )
 
@@ -24,6 +29,8 @@ type largeNetwork struct {
 	signed                  atomic.Pointer[payment.Signed]
 	finalTime               atomic.Pointer[time.Time]
 	proofCount, lookupCount atomic.Int64
+	// servesCertificates answers with a batch certificate of 19 kB if the request accepts one, as real gateways do.
+	servesCertificates bool
 }
 
 func runWithLargeNetwork(t *testing.T, test func(*testing.T, *largeNetwork)) {
@@ -44,7 +51,9 @@ func (n *largeNetwork) buildProof(id payment.ID, request *http.Request) []byte {
 	if len(attestors) == 0 {
 		return nil
 	}
-	n.proofCount.Add(1)
+	if n.proofCount.Add(1); n.servesCertificates && request.URL.Query().Has("certificate_clock") {
+		return n.buildBatchCertificate(id, attestors)
+	}
 	tree := merkle.Build([][32]byte{payment.HashOutcome(id, payment.StatusFinal, fakeEpoch), 7: {}})
 	var attestations []payment.Attestation
 	for _, validator := range attestors[:61] {
@@ -52,6 +61,21 @@ func (n *largeNetwork) buildProof(id payment.ID, request *http.Request) []byte {
 		attestations = append(attestations, payment.Attestation{Validator: validator, Epoch: fakeEpoch, LeafCount: 8, Path: tree.GetPath(0), Signature: signature})
 	}
 	return payment.EncodeAttestations(attestations)
+}
+
+// buildBatchCertificate has a batch of 256 payments, and the 84 votes of a checkpoint with a bare quorum.
+func (n *largeNetwork) buildBatchCertificate(id payment.ID, attestors []uint16) []byte {
+	header, tree := ledger.Header{NetworkID: n.GetID(), TimeMillis: uint64(time.Now().UnixMilli())}, merkle.Build([][32]byte{batchcert.HashLeaf(id), 255: {}})
+	certificate := batchcert.Certificate{LeafCount: 256, Path: tree.GetPath(0), Header: header.Encode(), Groups: []batchcert.Group{{}}}
+	voted := agreement.Certificate{Epoch: 1, PreviousRoot: header.ComputeRoot()}
+	for _, validator := range attestors[len(attestors)-84:] {
+		certificate.Votes = append(certificate.Votes, batchcert.Vote{Validator: validator, Signature: n.keyrings[validator].Sign(voted.ComputeDigest(n.GetID(), agreement.PhaseCommit))})
+	}
+	rule, subject, group := params.ComputeCommitteeRule(n.validatorCount), batchcert.Subject{Epoch: fakeEpoch, LeafCount: 256, Root: tree.GetRoot()}, &certificate.Groups[0]
+	for position, member := range batchcert.DrawCommittee(n.GetID(), rule, certificate.Seed, certificate.Lane)[:rule.Threshold] {
+		group.Signatures = append(group.Signatures, batchcert.Signature{Position: uint8(position), Value: n.keyrings[member].Sign(subject.ComputeDigest(n.GetID(), nil))})
+	}
+	return certificate.Encode()
 }
 
 func (n *largeNetwork) serveGateway(writer http.ResponseWriter, request *http.Request) {
@@ -124,6 +148,17 @@ func TestSubmissionOnASlowLinkFetchesOneProof(t *testing.T) {
 	})
 }
 
+func TestClientOnASlowLinkPrefersAttestationsToBatchCertificates(t *testing.T) {
+	runWithLargeNetwork(t, func(t *testing.T, n *largeNetwork) {
+		n.servesCertificates = true
+		c := newSlowLink().connectClient(t, n.buildConfig(), "https", n.serveGateway, n.serveGateway, n.serveGateway)
+		for sequence, limit := range []time.Duration{6500 * time.Millisecond, 4 * time.Second, 4 * time.Second, 4 * time.Second} {
+			assert.LessOrEqual(t, n.measureSale(t, c, uint64(sequence), 0), limit)
+			assert.EqualValues(t, 1, n.proofCount.Load())
+		}
+	})
+}
+
 func TestWaitOnASlowLinkFetchesOneProof(t *testing.T) {
 	runWithLargeNetwork(t, func(t *testing.T, n *largeNetwork) {
 		link := newSlowLink()
@@ -134,6 +169,57 @@ func TestWaitOnASlowLinkFetchesOneProof(t *testing.T) {
 			assert.EqualValues(t, 1, n.proofCount.Load())
 		}
 		require.EqualValues(t, 3, link.dialCount.Load())
+	})
+}
+
+// KB590
+func TestReceiptOnASlowLinkIsFetchedOnce(t *testing.T) {
+	runWithLargeNetwork(t, func(t *testing.T, n *largeNetwork) {
+		var receiptCount atomic.Int64
+		proof := n.buildReceipt(payment.ID{1}, n.quorum)
+		serveReceipt := routeRequests("/v1/status", n.serveQuery, func(writer http.ResponseWriter, _ *http.Request) {
+			receiptCount.Add(1)
+			writeJSON(writer, http.StatusOK, proof)
+		})
+		c, startTime := newSlowLink().connectClient(t, n.buildConfig(), "https", serveReceipt, serveReceipt, serveReceipt), time.Now()
+		_, err := c.FetchReceipt(limitTime(t, 20*time.Second), proof.PaymentID)
+		t.Log("latency", time.Since(startTime))
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 1, receiptCount.Load(), "count of receipts")
+	})
+}
+
+// KB590. Each gateway names another checkpoint.
+func TestLastEpochOnASlowLinkNeedsOneCertificate(t *testing.T) {
+	runWithLargeNetwork(t, func(t *testing.T, n *largeNetwork) {
+		var certificateCount atomic.Int64
+		var gateways []http.HandlerFunc
+		for offset := range uint64(3) {
+			snapshot := n.buildSnapshot(fakeEpoch+offset, payment.Account{}, n.quorum)
+			gateways = append(gateways, routeRequests("/latest/", (&fakeSnapshot{header: snapshot.header}).serveProofs(0), func(writer http.ResponseWriter, request *http.Request) {
+				certificateCount.Add(1)
+				snapshot.serveProofs(0)(writer, request)
+			}))
+		}
+		c, startTime := newSlowLink().connectClient(t, n.buildConfig(), "https", gateways...), time.Now()
+		_, err := c.ComputeLastEpoch(limitTime(t, 20*time.Second), time.Minute)
+		t.Log("latency", time.Since(startTime))
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 1, certificateCount.Load())
+	})
+}
+
+func TestLastEpochOnASlowLinkFitsTheDefaultTimeout(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB590", "deadline exceeded") {
+		return
+	}
+	runWithLargeNetwork(t, func(t *testing.T, n *largeNetwork) {
+		snapshot := n.buildSnapshot(fakeEpoch, payment.Account{}, n.quorum)
+		c := newSlowLink().connectClient(t, n.buildConfig(), "https", routeRequests("/latest/", (&fakeSnapshot{header: snapshot.header}).serveProofs(0), snapshot.serveProofs(0)))
+		_, err := c.ComputeLastEpoch(t.Context(), time.Minute)
+		require.NoError(t, err)
 	})
 }
 

@@ -17,7 +17,8 @@ const maxIdleConnections = 4096
 
 // A connection that has received nothing for probeInterval is probed, and closed without an answer within
 // probeTimeout. The timeout of a request ends only its HTTP/2 stream, so retries would stay on a dead connection.
-const probeInterval, probeTimeout = 2 * time.Second, 4 * time.Second
+// probeInterval exceeds the 2.15 s of a full TLS record at 64 kbit/s, or a ping would wait behind the rest of a certificate and close its connection.
+const probeInterval, probeTimeout = 2500 * time.Millisecond, 3500 * time.Millisecond
 
 // gatewayTransport has a connection pool for each host, so that a stalling gateway costs no other one its connections.
 type gatewayTransport struct {

@@ -68,6 +68,22 @@ With five real validators on four cores of a busy machine, no other payments, an
 | Before | 7.26, 6.99, 7.10 s | 23 | 44 / 25 kB |
 | After | 2.83, 2.87, 2.83 s | 3 | 7 / 6 kB |
 
+## Batch certificates missed the target
+
+The mocks above send attestations. Real gateways of a large network now send a batch certificate of 19 kB, unless the client declines it, which it did only after slow bodies of two gateways.
+But with one proof at a time, all proofs come from the best gateway, so that never happened. One slow body now suffices. A faulty gateway can thus make a terminal ask for attestations until its next fast proof, which costs the network what every terminal once did.
+
+The Go client ran against three mock gateways with valid proofs of 2,000 validators: 84 votes, 122 signatures and a path of 8 hashes, or the attestations above. Finality took 900 ms.
+It used the kernel's TCP, TLS and HTTP/2 in real time, through a TUN device with a FIFO queue of 64 kbit/s and 300 ms in each direction. Each version ran once.
+
+| | Before | After |
+|---|---|---|
+| First submission, with handshakes | 5.88 s | 5.87 s |
+| Five later ones | 4.11 to 4.15 s | 3.49 to 3.58 s |
+| Three waits, from finality | 2.87 s | 2.29 to 2.30 s |
+
+The tests in virtual time give the same within 0.15 s. So the limit of 4 s holds while finality takes up to 1.4 s. Compressing the base64 would save another 0.4 s by calculation, and was not built.
+
 ## NAT rebinding
 
 After a NAT had lost its mappings, the retry of a timed-out HTTP/1.1 request took an idle connection that was dead too. Its unacknowledged bytes also stopped the keep-alive probes.
@@ -88,5 +104,5 @@ Their assertions are unchanged.
 
 ## Open
 
-Certificates and receipts are seven times as large as a proof, and their queries still hedge ([KB590](bugs/kb590-certificates-on-a-slow-link.md)).
+Certificates and receipts are seven times as large as a proof ([KB590](bugs/kb590-certificates-on-a-slow-link.md)).
 The retry budget ([KB281](bugs/kb281-blocked-payment-drains-budget.md)) counts requests whatever their size, so this design does not affect it.

@@ -1,10 +1,24 @@
 # KB590: certificates do not fit a slow link
 
-**Found** by reading the queries during the work on [slow links](../slow-links.md). **Open.**
+**Found** by reading the queries during the work on [slow links](../slow-links.md). **Partly open.**
 
-**Cause.** A receipt, a proven balance, the start of a sale and `ComputeLastEpoch` each need a certificate. With 2,000 validators that has about 103 kB, or 13 s at 64 kbit/s by calculation.
-A receipt is requested from three gateways at once.
+**Cause.** A receipt, a proven balance, the start of a sale and `ComputeLastEpoch` each need a certificate. With 2,000 validators that has about 103 kB, or 13 s at 64 kbit/s. Up to three gateways sent one at once.
 
-**No fix was attempted.** One download would still exceed the default timeout. A certificate of that network needs a smaller form, such as a sample of its signatures that the client draws.
+**Invariant: unless the link is known to be fast, a client downloads one certificate at a time.** The next one waits for the time of a transfer at 64 kbit/s if the timeout allows that, and otherwise for a third of it, as before.
 
-**Test.** `TestReceiptOnASlowLinkIsFetchedOnce` is expected to fail.
+**Wrong guess:** that one download would then succeed. It still failed in Go, with `client connection lost`. A full TLS record takes 2.15 s on that link, so the connection looked idle after 2 s, and the answer to its ping waited behind the rest of the certificate.
+The ping now follows 2.5 s of silence, and its timeout is shorter by as much, so a dead connection is still replaced within 6 s. Below about 55 kbit/s, by calculation, the same happens again.
+
+| Go, with handshakes, 64 kbit/s and 600 ms in virtual time | Before | One at a time | And the later ping |
+|---|---|---|---|
+| `FetchReceipt` | None in 20 s | None in 20 s | 16.6 s |
+| `ComputeLastEpoch` | Not run | None in 20 s | 16.4 s |
+
+**Open.** That exceeds the default timeout, so a slow till still makes its requests without `last_epoch`. Neither option was built, because each changes a safety rule:
+
+| Option | Obstacle |
+|---|---|
+| Verify a header by the commit votes of the terminal's own order, as a batch certificate does with 5.5 kB | Balances and sale starts would rest on a sample instead of a quorum (R22, R24) |
+| Take `last_epoch` from the gateways' claims | A low one lets former validators prove a payment of that sale (R22) |
+
+**Tests.** `TestReceiptOnASlowLinkIsFetchedOnce`, `TestLastEpochOnASlowLinkNeedsOneCertificate`, `slow_link.test.js`. `TestLastEpochOnASlowLinkFitsTheDefaultTimeout` is expected to fail.
