@@ -247,3 +247,8 @@ The first two networks began with a fifth lying (`mixed`) at 15,000 payments/s: 
 - **What remains looks like processor time.** A round takes 114 ms at 7,500 payments/s with liars, 123 ms at 11,250, and 190 ms at 15,000. The event loop has 57% of a validator's time, and counting statuses 16%.
   Those shares are from four profiles of the second network. Gateways also verify batch certificates in the event loop, for 7 to 10% here and under 3% with 2,000 validators, so the smaller network overstates that cost.
 - **A lead that was not tried.** A second entry of a ranged payment can get another coin, and is then an exception in every status. All checkouts are ranged, and the only full-size runs that did not congest had exact payments.
+
+## After the savings in the event loop
+
+**Question.** Do 512 validators carry 15,000 checkouts/s with a fifth lying, once the costs of the last profiles are cut? And what takes the processor time of the slow machines, whose validators used no more than the others?
+One machine carries neither that many validators at that rate, nor has the tunnel. The script, which now also replaces keys and cuts the power of some machines, is first rehearsed on three machines.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/internal/lab/fleet"
 	"voltra.dev/voltra/internal/lab/geography"
+	"voltra.dev/voltra/internal/lab/labnode"
 	"voltra.dev/voltra/internal/lab/load"
 )
 
@@ -227,11 +229,17 @@ func planPhases(command *cobra.Command, host *fleet.Fleet, path string, start ti
 func newFleetLoadCommand() *cobra.Command {
 	command := &cobra.Command{Use: "load", Short: "Send this host's share of the scheduled phases and audit it; does nothing on a validator host"}
 	auditLimit := command.Flags().Int("audit-limit", load.DefaultAuditLimit, "ordinary final payments to look up after each phase; more are sampled")
+	var profile labnode.Profile
+	command.Flags().StringVar(&profile.Path, "cpu-profile", "", "`FILE` for a CPU profile of the load generator over all phases")
 	return runOnHost(command, func(host *fleet.Fleet, _ []string) error {
 		if host.GetRole() != fleet.RoleLoad {
 			return cli.Print(command, []fleet.PhaseResult{}, "not a load host")
 		}
+		if err := profile.SetActive(true); err != nil {
+			return err
+		}
 		results, err := host.RunLoad(command.Context(), *auditLimit, newProgressLogger(command))
+		err = errors.Join(err, profile.SetActive(false))
 		if len(results) == 0 {
 			return err
 		}
