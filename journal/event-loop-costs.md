@@ -1,3 +1,67 @@
 # Certificates, page faults and backlogs in the event loop
 
-**Problem.** [512 real validators congested](full-scale.md#a-smaller-network-for-the-collapse) at 15,000 checkouts/s. This entry covers what their profiles show outside the counting of votes.
+Code: `certifier/answers.go`, `node/loop.go`, `node/runtime.go`.
+
+**Problem.** [512 real validators congested](full-scale.md#a-smaller-network-for-the-collapse) at 15,000 checkouts/s. This entry covers what their profiles and records show outside the counting of votes.
+
+| Finding | Evidence |
+|---|---|
+| A gateway rebuilt its list of signatures for each datagram of an answer, in the event loop | `handleAnswer` had 7.9% of the processor time, of which the verification was only 3.5% |
+| The first touch of memory is costly on those machines | Copying and clearing memory had 10%, mostly in growing slices. One table's growth suggests 14 us for a page, against 2 us on the development machine. A validator's heap grew by 170 MiB in 10 s |
+| The delays belong to a quarter of the hosts | Without faults, datagrams waited 5 to 15 ms for the event loop on 48 of 64 hosts, and up to 274 ms on the others. Those were 81 to 93% busy, although their validators used no more processor time |
+| Such a host held a finished status for a whole iteration of the loop | On the slowest, 62 to 230 ms from the status to its release, with an fsync of 5 to 24 ms |
+
+## Changes
+
+**A resident heap saves a tenth of the processor time.** The validator touches 512 MiB in huge pages at its start, and the collector's goal is at least that. [Earlier trials](cpu.md) had rejected huge pages because their faults can stall the loop, which touching them first avoids.
+16 processes on 32 cores with AVX2, alternately, continental, 1,472-byte datagrams, no faults: `voltra-lab bench --validators 16 --wallets 1000000 --rate 15000 --ranged-percent 100 --seconds 10 --warm-up 2s`.
+
+| Heap | Cores per validator | Page faults of one validator | p99, ms | RSS at the end, MiB |
+|---|---|---|---|---|
+| On demand | 1.00*, 1.13, 1.14, 1.14 | 73,000 to 78,000 | 523*, 253, 259, 254 | 315 to 351 |
+| Resident | 1.05, 1.02, 1.01, 1.02 | 11,000 to 20,000 | 254, 252, 254, 255 | 619 to 627 |
+
+\* The first run on the fresh machine. It ran without interim steps, so it did less work.
+
+We did not separate the fewer faults, the huge pages and the rarer collections. A validator that allocates less than that heap in two minutes gives a part of it back, because the runtime then forces a collection.
+
+**Certificates are verified once for all datagrams of an answer, in a job.** In the same build, **the loop passes on its output every 2 ms during a backlog.** The two were measured only together.
+130 processes on 32 cores with AVX2, alternately: `voltra-lab bench --validators 130 --wallets 20000 --rate 1000 --seconds 12 --checkout`. The hypervisor withheld about 120 s of processor time in the runs marked *, and about 20 s in the others.
+
+| Build | p99, ms | Cores per validator | The event loop's share of one validator |
+|---|---|---|---|
+| ed888c67 | 1,859*, 1,345*, 663 | 0.167*, 0.165*, 0.187 | 61%*, 49%*, 37% |
+| 4639f4a8 | 803*, 580, 607 | 0.173*, 0.189, 0.186 | 26%*, 33%, 18% |
+
+So the loop has half of its work and the tail is shorter, but no processor time is saved at this size, where an answer is two datagrams. With 512 validators it is six.
+
+**An aggregator verifies only the statements that it sends.** It had verified each later one by itself when a request followed it. The gain was not measured.
+
+## Why checkpoints take 5 to 13 s
+
+A temporary trace gave each step's time in a congested simulation, whose checkpoints took up to 13 s too:
+`voltra-lab simulate --validators 130 --wallets 50000 --checkout --validators-per-machine 8 --processor avx2 --slowdown 9 --rate 1000 --seconds 20 --warm-up 2s --timeout 6s --faulty mixed --double-spend-percent 1 --seed N`.
+
+| Part of an epoch, for the validator at the 60th percentile, seeds 1 and 3 | Time |
+|---|---|
+| From the previous application to the report | 1.3 to 4.1 s |
+| From the reports to the certificate, with one leader | 0.4 to 1.5 s |
+| Each view that fails after its leader's proposal | 1.2 to 2.1 s |
+| From the certificate to the application | 0.2 to 2.1 s |
+
+*Wrong guess: the agreement is slow.* The largest part is the grace period, which lasts while any confidence of the closing epoch changes. The 512 real validators agree: mostly 1.9 to 4 s to the reports, and from there 0.7 to 1.7 s to the first application at up to 11,250 payments/s.
+A shorter grace period would leave more payments to the checkpoint, each with its own attestations. So the work of a round must not grow with the epoch's length.
+
+## Not kept
+
+| Option | Result |
+|---|---|
+| Each step of a view also gets the queue delay that a third of the sample states (commit "Extend the timeouts of a view by the queue delay of the sample") | Seeds 1 to 3 of that simulation had the same 4, 2 and 2 failed views. The longest intervals were 13.0, 5.8 and 5.7 s, against 12.7, 5.8 and 5.6 s |
+| One verification for several certificates | Not built. A signature takes 4.4 us in a group of 96 and 3.9 us in one of 200 with IFMA, and 9.7 and 8.0 us with AVX2 |
+| Asking one aggregator instead of two, or more aggregators | Not built. With 512 validators an aggregator sends up to 14,000 datagrams a second. *Wrong guess: that delays its host.* Those hosts had the same median time to an entry as the others, 641 against 653 ms, and the same rounds |
+
+## What remains
+
+- **That aggregator needs 150 Mbit/s,** against about 50 by calculation with 2,000 validators, whose gateways wait in fewer batches.
+- **Attestations are a sixth of the datagrams with 512 validators and liars,** and 3% without. In a reduced simulation, most of those after the first two epochs were for contested payments.
+- **The signatures of certificates** still take about 0.02 core with IFMA and 512 validators.

@@ -92,8 +92,9 @@ type Log struct {
 
 // Runtime configures the Go runtime.
 type Runtime struct {
-	MaxProcs     int    `toml:"max_procs" comment:"Threads that run Go code. 0 selects 1 to 4 by the load."`
-	PprofAddress string `toml:"pprof_address" comment:"A loopback address that serves /debug/pprof. Empty disables it."`
+	MaxProcs        int    `toml:"max_procs" comment:"Threads that run Go code. 0 selects 1 to 4 by the load."`
+	ResidentHeapMiB int    `toml:"resident_heap_mib" comment:"Heap that stays in memory from the start. 0 selects 512 above 256 validators, and otherwise none."`
+	PprofAddress    string `toml:"pprof_address" comment:"A loopback address that serves /debug/pprof. Empty disables it."`
 }
 
 // GetDefault returns the values that apply to keys which a file omits.
@@ -218,6 +219,7 @@ func (c *Config) Validate() error {
 	require(new(slog.Level).UnmarshalText([]byte(c.Log.Level)) == nil, "log.level", c.Log.Level, "debug, info, warn or error")
 	require(c.Log.Format == "text" || c.Log.Format == "json", "log.format", c.Log.Format, "text or json")
 	requireRange("runtime.max_procs", c.Runtime.MaxProcs, 0, 1024)
+	requireRange("runtime.resident_heap_mib", c.Runtime.ResidentHeapMiB, 0, 16<<10)
 	pprofAddress, err := netip.ParseAddrPort(c.Runtime.PprofAddress)
 	require(c.Runtime.PprofAddress == "" || err == nil && pprofAddress.Addr().IsLoopback(),
 		"runtime.pprof_address", c.Runtime.PprofAddress, "a loopback address such as 127.0.0.1:6060")

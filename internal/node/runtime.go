@@ -19,8 +19,9 @@ const (
 	extraHeadroomFactor   = 3
 	maxExtraHeadroomBytes = 192 << 20
 
-	// Above maxSharedHostValidators, which no single machine can run, the heap is resident with residentHeapBytes from the start.
-	// That holds 15,000 payments/s in a congestion, whose page faults would otherwise deepen it; see journal/event-loop-costs.md.
+	// A resident heap of residentHeapBytes saves a tenth of the processor time at 15,000 payments/s, and the page faults of a surge.
+	// It is off by default up to maxSharedHostValidators, because such a network can share one machine. Its operators
+	// should set runtime.resident_heap_mib from about 5,000 payments/s on. See journal/event-loop-costs.md.
 	maxSharedHostValidators = 256
 	residentHeapBytes       = 512 << 20
 	// runtimeMinHeapBytes is the least live size to which the runtime applies GOGC.
@@ -33,18 +34,21 @@ var startGCTuning sync.Once
 var runningServer atomic.Pointer[api.Server]
 
 // tuneCollector sets the garbage collector's target for the whole process, unless the environment variable GOGC does.
-func tuneCollector(validatorCount int) {
-	if os.Getenv("GOGC") != "" {
-		return
+func tuneCollector(minHeapBytes int) {
+	if os.Getenv("GOGC") == "" {
+		startGCTuning.Do(func() {
+			hugeheap.CommitPages(minHeapBytes)
+			tuneGC(uint64(minHeapBytes))
+		})
 	}
-	startGCTuning.Do(func() {
-		var minHeapBytes int
-		if validatorCount > maxSharedHostValidators {
-			minHeapBytes = residentHeapBytes
-		}
-		hugeheap.CommitPages(minHeapBytes)
-		tuneGC(uint64(minHeapBytes))
-	})
+}
+
+// chooseResidentHeapBytes applies the default of runtime.resident_heap_mib.
+func chooseResidentHeapBytes(configuredMiB, validatorCount int) int {
+	if configuredMiB == 0 && validatorCount > maxSharedHostValidators {
+		return residentHeapBytes
+	}
+	return configuredMiB << 20
 }
 
 // tuneGC sets the collector's target from the result of the last cycle, and runs again after the next.

@@ -36,3 +36,11 @@ func TestSmallHeapFillsTheResidentSizeAndALargeOneGetsNoMore(t *testing.T) {
 		t.Errorf("a heap above the resident size gets %d%%, expected 0", percent)
 	}
 }
+
+func TestOnlyALargeNetworkHasAResidentHeapByDefault(t *testing.T) {
+	for _, test := range []struct{ configuredMiB, validatorCount, expectedBytes int }{{0, 256, 0}, {0, 257, 512 << 20}, {256, 5, 256 << 20}, {1, 2000, 1 << 20}} {
+		if actual := chooseResidentHeapBytes(test.configuredMiB, test.validatorCount); actual != test.expectedBytes {
+			t.Errorf("%+v: the resident heap has %d bytes", test, actual)
+		}
+	}
+}

@@ -57,7 +57,7 @@ func (n *node) runSessions(ctx context.Context) (err error) {
 		return fmt.Errorf("load the genesis accounts: %w", err)
 	}
 	n.threads = newThreadPolicy(configuration.Runtime.MaxProcs, chooseWakeUps(n.Membership.GetLatest().Parameters).twoThreadCores) // after accountfile.Open, which can use every core
-	tuneCollector(len(n.Membership.GetLatest().Validators))
+	tuneCollector(chooseResidentHeapBytes(configuration.Runtime.ResidentHeapMiB, len(n.Membership.GetLatest().Validators)))
 	n.server.SetGenesisAccounts(accounts)
 	closeArchive, err := n.openArchive(accounts)
 	if err != nil {
