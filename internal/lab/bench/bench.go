@@ -78,7 +78,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.NewAccountPercent, "new-account-percent", o.NewAccountPercent, "share of the payments that create an account")
 	flags.Int64Var(&o.DiskCapMiB, "disk-cap-mib", o.DiskCapMiB, "limit of each data directory (default: that of a validator)")
 	flags.BoolVar(&o.HasArchive, "archive", o.HasArchive, "make one honest validator an archive")
-	flags.BoolVar(&o.HasTimeline, "timeline", o.HasTimeline, "report the p99, and each validator's memory and disk, for every 10 s window")
+	flags.BoolVar(&o.HasTimeline, "timeline", o.HasTimeline, "report the p99, each validator's memory and disk, and the machine's load, for every 10 s window")
 	flags.IntVar(&o.AuditLimit, "audit-limit", o.AuditLimit, "ordinary final payments to look up after the run; more are sampled")
 }
 
@@ -219,6 +219,11 @@ func (b *Benchmark) measureLoad(ctx context.Context, network *devnet.Devnet, con
 	if adversary.SplitsRivals(b.plan.Faulty) && len(b.plan.FaultyValidators) > 0 {
 		loadConfig.AccompliceURL = validators[b.plan.FaultyValidators[0]].APIURL
 	}
+	if b.options.HasArchive && b.options.CreatedWalletCount > 0 {
+		if err := waitForArchiveImport(ctx, validators[b.getArchiveIndex()].APIURL); err != nil {
+			return nil, err
+		}
+	}
 	load.PrepareHeap(b.plan.GetMaxRate(), b.plan.Tills)
 	loadConfig.Checkpoint = monitor.FetchHighestNumber(ctx, host.ListHonestTargets(&faults.Plan{Conditions: conditions}), load.SigningLead)
 	loadConfig.Start = time.Now().Add(load.SigningLead/2 + b.plan.WarmUp)
@@ -295,8 +300,4 @@ func waitForRecovery(ctx context.Context, network *devnet.Devnet, honest []monit
 		return []string{err.Error()}
 	}
 	return nil
-}
-
-func (b *Benchmark) isArchive(index int) bool {
-	return b.options.HasArchive && index == int(scenario.ShuffleValidators(b.plan.Seed, b.plan.ValidatorCount)[b.plan.ValidatorCount-1])
 }

@@ -136,8 +136,8 @@ type generator struct {
 	inFlight sync.WaitGroup
 
 	// The collector owns these two fields.
-	result Result
-	lags   []history.Millis
+	result  Result
+	results resultStore
 
 	mutex         sync.Mutex // guards Source and inFlightCount
 	inFlightCount int        // taken from the source and without a result
@@ -186,12 +186,14 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	stages.Wait()
 
 	report := &g.result.Report
-	report.UsesSDK, report.Lag = g.UsesSDK, history.ComputeQuantiles(g.lags)
 	endCPU, endFaultCount := readProcessUsage()
-	cpuTime := endCPU - startCPU
+	cpuTime, duration := endCPU-startCPU, time.Since(startTime)
+	var lags []history.Millis
+	g.result.Payments, g.result.IDs, lags = g.results.takeResults()
+	report.UsesSDK, report.Lag = g.UsesSDK, history.ComputeQuantiles(lags)
 	report.PageFaultCount = endFaultCount - startFaultCount
 	report.CPUMicrosPerPayment = cpuTime.Microseconds() / int64(max(1, len(g.result.Payments)))
-	report.CPUCores = monitor.RoundFigure(cpuTime.Seconds() / time.Since(startTime).Seconds())
+	report.CPUCores = monitor.RoundFigure(cpuTime.Seconds() / duration.Seconds())
 	report.RequestsPerPayment = monitor.RoundFigure(float64(g.link.requestCount.Load()) / float64(max(1, len(g.result.Payments))))
 	return &g.result, nil
 }
@@ -293,16 +295,10 @@ func (g *generator) collectCompletions() {
 		result.signer.RaiseCheckpoint(max(uint64(record.Epoch), 2) - 2) // An outcome names at most the open epoch.
 		var errorCode string
 		record.Result, errorCode = classifyError(current.err)
-		for len(result.Payments) <= int(record.Index) {
-			result.Payments, result.IDs = append(result.Payments, history.Payment{}), append(result.IDs, payment.ID{})
-		}
-		result.Payments[record.Index], result.IDs[record.Index] = *record, current.id
-		if record.Offset >= 0 {
-			g.lags = append(g.lags, history.ConvertToMillis(current.lag))
-			if errorCode != "" && record.Class != workload.ClassUnfunded {
-				if result.Report.ErrorCounts[errorCode]++; result.Report.FirstError == "" {
-					result.Report.FirstError = current.err.Error()
-				}
+		g.results.addResult(current)
+		if record.Offset >= 0 && errorCode != "" && record.Class != workload.ClassUnfunded {
+			if result.Report.ErrorCounts[errorCode]++; result.Report.FirstError == "" {
+				result.Report.FirstError = current.err.Error()
 			}
 		}
 		if g.Source.NeedsResults() {
