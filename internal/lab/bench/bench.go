@@ -55,6 +55,7 @@ type Options struct {
 	// CreatedWalletCount of the wallets are not in the genesis; see package prefill.
 	CreatedWalletCount      int
 	DiskCapMiB              int64
+	ResidentHeapMiB         int
 	HasArchive, HasTimeline bool
 }
 
@@ -77,9 +78,15 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.CreatedWalletCount, "created-wallets", o.CreatedWalletCount, "number of wallets, out of --wallets, that payments create before the run")
 	flags.Float64Var(&o.NewAccountPercent, "new-account-percent", o.NewAccountPercent, "share of the payments that create an account")
 	flags.Int64Var(&o.DiskCapMiB, "disk-cap-mib", o.DiskCapMiB, "limit of each data directory (default: that of a validator)")
+	flags.IntVar(&o.ResidentHeapMiB, "resident-heap-mib", o.ResidentHeapMiB, "runtime.resident_heap_mib of each validator")
 	flags.BoolVar(&o.HasArchive, "archive", o.HasArchive, "make one honest validator an archive")
 	flags.BoolVar(&o.HasTimeline, "timeline", o.HasTimeline, "report the p99, each validator's memory and disk, and the machine's load, for every 10 s window")
 	flags.IntVar(&o.AuditLimit, "audit-limit", o.AuditLimit, "ordinary final payments to look up after the run; more are sampled")
+}
+
+func (o *Options) editConfig(configuration *config.Config, plan *scenario.Plan) {
+	labnode.EditConfig(configuration, plan.MaxDatagramBytes)
+	configuration.Fencing.Endpoints, configuration.Storage.DiskCapMiB, configuration.Runtime.ResidentHeapMiB = o.EtcdEndpoints, o.DiskCapMiB, o.ResidentHeapMiB
 }
 
 // Benchmark is one validated run.
@@ -98,8 +105,7 @@ func New(options Options, logger *slog.Logger) (*Benchmark, error) {
 		return nil, err
 	}
 	configuration := config.GetDefault()
-	labnode.EditConfig(configuration, plan.MaxDatagramBytes)
-	configuration.Fencing.Endpoints, configuration.Storage.DiskCapMiB = options.EtcdEndpoints, options.DiskCapMiB
+	options.editConfig(configuration, plan)
 	if options.CreatedWalletCount < 0 || options.CreatedWalletCount > plan.WalletCount {
 		return nil, fmt.Errorf("--created-wallets is %d; expected 0 to the %d of --wallets", options.CreatedWalletCount, plan.WalletCount)
 	}
@@ -173,8 +179,7 @@ func (b *Benchmark) startValidators(ctx context.Context, executable, directory, 
 		Directory: directory, ValidatorCount: b.plan.ValidatorCount, WalletCount: b.plan.GenesisWalletCount, Logger: b.logger,
 		Genesis: genesis.Options{PeakRate: b.plan.PeakRate, LaneCount: b.plan.LaneCount},
 		EditConfig: func(index int, configuration *config.Config) {
-			labnode.EditConfig(configuration, b.plan.MaxDatagramBytes)
-			configuration.Fencing.Endpoints, configuration.Storage.DiskCapMiB = b.options.EtcdEndpoints, b.options.DiskCapMiB
+			b.options.editConfig(configuration, b.plan)
 			if b.isArchive(index) {
 				configuration.Storage.ArchiveDirectory = archiveName
 			}
