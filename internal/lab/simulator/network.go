@@ -137,7 +137,7 @@ func (v *validator) planDatagramMessage(to protocol.ValidatorIndex, payload []by
 	var fate datagramFate
 	datagramCount, sentBytes := 0, 0
 	for remaining := len(payload); remaining > 0; {
-		if capacity := int(open.freeBytes) - framing; capacity <= 0 || (!isFragmented && capacity < remaining) {
+		if fittingBytes := int(open.freeBytes) - framing; fittingBytes <= 0 || (!isFragmented && fittingBytes < remaining) {
 			open.datagramFate, open.freeBytes = v.drawFate(to, wire.Kind(payload[0]) != wire.KindStatus), int32(capacity)
 			datagramCount++
 			sentBytes += transport.DatagramOverheadBytes
