@@ -79,3 +79,9 @@ The added bytes are the bundles, which are pruned. The restart times follow the 
 The fix of KB422 made every start wait until the archive had opened. `TestRootValidatorExitsWhileTheFUSEServerOfItsArchiveHangs` then found that a validator with a hung archive disk never voted.
 The invariant is that a fault of the archive stops only the archive. A start without a vouch now waits for `StalledNetworkTimeout`, and then treats the archive as failed.
 A recovery with lost votes still gets no approval from it. The cost is that an archive which opens more slowly does not guard against undetected rollbacks of over a fifth.
+
+## An archive on a validator that the genesis lacks
+
+A scenario on real processes found a loss. On its empty data directory, that validator waited for its admission at peers that were back at the genesis, because it read the archive's changes only after its start.
+It had no API, so all others showed the same checkpoint 0, and the vouch restarted the chain. It now reads those changes first.
+The others accept its sessions only once they have the changes too, so a stale validator without new checkpoints asks `transport.join_urls`, as an isolated one does.

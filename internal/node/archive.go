@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"path/filepath"
 	"sync"
 
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/archive"
 	"voltra.dev/voltra/internal/atomicfile"
+	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/statement"
@@ -43,12 +45,17 @@ func (n *node) openArchive(accounts *ledger.GenesisAccounts) (closeArchive func(
 	n.health.archive.Store(opened)
 	n.server.SetArchive(opened, "")
 	go func() {
-		if err := changefile.ImportHistory(n.Membership, directory, newChangeSaver(n.options.Config)); err != nil {
-			n.logger.Error("the archive's changes of the membership are unusable", "error", err)
-		}
+		importArchivedChanges(n.options.Config, n.Membership, n.logger)
 		_ = opened.Open() // The archive logs its error, and keeps it for the diagnosis.
 	}()
 	return opened.Close, nil
+}
+
+// importArchivedChanges extends history and the data directory by the verified changes in the archive.
+func importArchivedChanges(configuration *config.Config, history *membership.History, logger *slog.Logger) {
+	if err := changefile.ImportHistory(history, configuration.Storage.ArchiveDirectory, newChangeSaver(configuration)); err != nil {
+		logger.Error("the archive's changes of the membership are unusable", "error", err)
+	}
 }
 
 // loadOperatorToken creates a random token if path does not exist.

@@ -97,9 +97,15 @@ func fetchMembership(ctx context.Context, configuration *config.Config, history 
 	return list, nil
 }
 
-// WaitUntilAdmitted returns the Identity of a validator. If its data directory lacks that, it asks transport.join_urls until ctx ends.
+// WaitUntilAdmitted returns the Identity of a validator. If its data directory lacks that, it reads the changes in its archive,
+// and then asks transport.join_urls until ctx ends.
 func WaitUntilAdmitted(ctx context.Context, configuration *config.Config, logger *slog.Logger) (*Identity, error) {
 	identity, err := LoadIdentity(configuration)
+	if errors.Is(err, errNotAdmitted) && configuration.Storage.ArchiveDirectory != "" {
+		// After the loss of all data directories, no peer knows of the admission.
+		importArchivedChanges(configuration, identity.Membership, logger)
+		identity, err = LoadIdentity(configuration)
+	}
 	if !errors.Is(err, errNotAdmitted) || len(configuration.Transport.JoinURLs) == 0 {
 		return identity, err
 	}
@@ -121,10 +127,16 @@ func WaitUntilAdmitted(ctx context.Context, configuration *config.Config, logger
 	}
 }
 
-// rejoinWhileIsolated asks transport.join_urls whenever too few peers are heard, because they can have left or moved.
-func (n *node) rejoinWhileIsolated(ctx context.Context) {
+// mayLackChanges reports whether the known peers may be unable to supply the changes of the membership: they can have left
+// or moved, or have lost their data directories too. Only a validator with an unknown key may then have the checkpoints.
+func mayLackChanges(status *api.Status, faultyCount int) bool {
+	return status.HeardPeerCount <= faultyCount || status.IsStale && status.CheckpointAgeMillis > maxCheckpointAge.Milliseconds()
+}
+
+// followJoinURLs asks transport.join_urls whenever mayLackChanges holds.
+func (n *node) followJoinURLs(ctx context.Context) {
 	for len(n.options.Config.Transport.JoinURLs) > 0 {
-		if n.health.getStatus(time.Now()).HeardPeerCount <= n.Membership.GetLatest().Parameters.FaultyCount {
+		if mayLackChanges(new(n.health.getStatus(time.Now())), n.Membership.GetLatest().Parameters.FaultyCount) {
 			if list, err := fetchMembership(ctx, n.options.Config, n.Membership); err == nil {
 				n.peers.joined.Store(list)
 				n.peers.requestUpdate()

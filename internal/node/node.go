@@ -137,7 +137,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer fail(nil)
 	n.startView(ctx, n.Membership.GetLatest())
 	go n.followPeers(ctx)
-	go n.rejoinWhileIsolated(ctx)
+	go n.followJoinURLs(ctx)
 	stopServers, err := n.startServers(fail)
 	if err != nil {
 		return err
