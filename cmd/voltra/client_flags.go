@@ -31,6 +31,7 @@ type clientFlags struct {
 	timeout                      time.Duration
 	trustGateways                bool
 	onUnmatched                  func(client.ReceivedPayment)
+	omitsNotices                 bool // for a command that reports many payments itself
 }
 
 func (f *clientFlags) addNetworkFlags(command *cobra.Command) {
@@ -82,12 +83,17 @@ func (f *clientFlags) applyDefaults() error {
 	return nil
 }
 
-func (f *clientFlags) loadNetwork() (*client.Network, error) {
-	if err := f.applyDefaults(); err != nil {
-		return nil, err
+// resolveGenesisPath applies the defaults, and fails if they name no genesis.
+func (f *clientFlags) resolveGenesisPath() error {
+	if err := f.applyDefaults(); err != nil || f.genesisPath != "" {
+		return err
 	}
-	if f.genesisPath == "" {
-		return nil, cli.NewUsageError("--genesis or --devnet is required")
+	return cli.NewUsageError("--genesis or --devnet is required")
+}
+
+func (f *clientFlags) loadNetwork() (*client.Network, error) {
+	if err := f.resolveGenesisPath(); err != nil {
+		return nil, err
 	}
 	network, err := client.LoadNetwork(f.genesisPath)
 	if err != nil {
@@ -114,11 +120,12 @@ func (f *clientFlags) runSession(command *cobra.Command, run func(clientSession)
 	if len(f.gateways) == 0 {
 		return cli.NewUsageError("--gateway or --devnet is required")
 	}
-	sdk, err := client.New(client.Config{
-		Network: network, Gateways: f.gateways, Timeout: f.timeout, TrustGateways: f.trustGateways, OnUnmatched: f.onUnmatched,
-		OnDeclined:  func(decline client.Decline) { printNotice(command, decline.PaymentID, decline.Code) },
-		OnContested: func(id payment.ID) { printNotice(command, id, "contested") },
-	})
+	config := client.Config{Network: network, Gateways: f.gateways, Timeout: f.timeout, TrustGateways: f.trustGateways, OnUnmatched: f.onUnmatched}
+	if !f.omitsNotices {
+		config.OnDeclined = func(decline client.Decline) { printNotice(command, decline.PaymentID, decline.Code) }
+		config.OnContested = func(id payment.ID) { printNotice(command, id, "contested") }
+	}
+	sdk, err := client.New(config)
 	if err != nil {
 		return cli.ExitError{Code: cli.ExitUsage, Err: err}
 	}

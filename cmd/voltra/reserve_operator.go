@@ -14,6 +14,7 @@ import (
 	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/atomicfile"
 	"voltra.dev/voltra/internal/cli"
+	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/payment"
 )
@@ -53,14 +54,17 @@ type readerFlags struct {
 }
 
 func (f *readerFlags) openReader(operator payment.Address) (*client.FareReader, error) {
-	network, err := f.loadNetwork()
+	if err := f.resolveGenesisPath(); err != nil {
+		return nil, err
+	}
+	network, err := genesis.LoadNetworkID(f.genesisPath)
 	if err != nil {
 		return nil, err
 	}
 	if f.captureMargin <= 0 {
 		return nil, cli.NewUsageError("--capture-margin is %v, expected a positive duration", f.captureMargin)
 	}
-	config := client.FareReaderConfig{NetworkID: network.GetID(), Operator: operator, Path: f.logPath, CaptureMargin: f.captureMargin}
+	config := client.FareReaderConfig{NetworkID: network, Operator: operator, Path: f.logPath, CaptureMargin: f.captureMargin}
 	for _, text := range f.endorsementKeys {
 		key, err := payment.ParseAddress(text)
 		if err != nil {
@@ -118,7 +122,6 @@ func newReserveVerifyCommand() *cobra.Command {
 		},
 	}
 	flags.addNetworkFlags(command)
-	flags.addStateFlag(command)
 	flags.sale.addFlags(command)
 	command.Flags().StringVar(&flags.logPath, "log", "", "file of the accepted fares; start a new one after each upload")
 	command.Flags().StringVar(&flags.limit, "limit", "20.00", "most that one log accepts of one reserve")
@@ -132,7 +135,7 @@ func newReserveVerifyCommand() *cobra.Command {
 }
 
 func newReserveCaptureCommand() *cobra.Command {
-	var flags clientFlags
+	flags := clientFlags{omitsNotices: true}
 	var keyPath, denyPath string
 	var config client.DepotConfig
 	command := &cobra.Command{

@@ -148,6 +148,24 @@ func decodeStrictly(encoded []byte, destination any) error {
 	return nil
 }
 
+// LoadNetworkID returns the network_id that a genesis file states. It validates no other field, and so takes no longer for more validators.
+func LoadNetworkID(path string) (id [32]byte, err error) {
+	encoded, err := inputfile.ReadText(path, MaxFileBytes)
+	if err != nil {
+		return id, fmt.Errorf("read genesis: %w", err)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	var name json.Token
+	for _, err = decoder.Token(); err == nil && decoder.More(); {
+		if name, err = decoder.Token(); name == "network_id" && decoder.Decode((*hexBytes)(&id)) == nil {
+			return id, nil
+		} else if err == nil {
+			err = decoder.Decode(new(json.RawMessage))
+		}
+	}
+	return id, fmt.Errorf("%s is no genesis file: it has no valid network_id", path)
+}
+
 // Load reads a genesis file.
 func Load(path string) (*Genesis, error) {
 	encoded, err := inputfile.ReadText(path, MaxFileBytes)

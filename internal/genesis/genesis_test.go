@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"crypto/ecdh"
 	"crypto/sha256"
+	"fmt"
+	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func newTestGenesis(t testing.TB, validatorCount, peakRate int) *Genesis {
@@ -126,4 +130,17 @@ func FuzzDecode(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestLoadNetworkIDReadsOnlyATopLevelField(t *testing.T) {
+	g, path := newTestGenesis(t, 5, 0), filepath.Join(t.TempDir(), "genesis.json")
+	field := fmt.Sprintf(`"network_id": "%x"`, g.NetworkID[:])
+	for content, isValid := range map[string]bool{
+		string(g.Encode()): true, "\ufeff" + `{"a": [1], ` + field + `}`: true,
+		`{"a": {` + field + `}}`: false, `{"network_id": "12"}`: false, `{"a": `: false, `[1]`: false, "": false,
+	} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		id, err := LoadNetworkID(path)
+		require.Equal(t, isValid, err == nil && id == g.NetworkID, "%.40s: %v", content, err)
+	}
 }
