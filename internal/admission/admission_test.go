@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -64,6 +65,16 @@ func TestControllerKeepsGoodputAtCapacityAndRecovers(t *testing.T) {
 	}
 }
 
+func TestDivisionOfTheLimitEndsWithTheDelayInALargeNetwork(t *testing.T) {
+	const usage, delayTime = 100, 3 * time.Second
+	controller := NewController(testMaxLimit, 2000, 1)
+	for range delayTime / testTick {
+		controller.AdjustLimit(testTick, min(usage, int(controller.Limit)), Delays{ResourceSample: 2 * TargetDelay})
+	}
+	controller.AdjustLimit(testTick, int(controller.Limit), Delays{ResourceSample: TargetDelay})
+	require.InDelta(t, usage*math.Exp(-gain*delayTime.Seconds()), controller.Limit, 2)
+}
+
 func TestPausesAndScatteredWaitsLowerNoLimit(t *testing.T) {
 	m := newQueueModel(2000)
 	m.recordWait(time.Minute, time.Minute)
@@ -118,7 +129,7 @@ func TestATenthOfTheSampleCanStateOnlyTheDelayOfTheDecisions(t *testing.T) {
 	}{
 		{slowCount: 20},
 		{slowCount: 10, decisionDelay: time.Second},
-		{slowCount: 11, decisionDelay: time.Second, expectedDelay: time.Second},
+		{slowCount: 11, decisionDelay: time.Second, expectedDelay: time.Second / decisionDivisor},
 		{slowCount: 11, decisionDelay: time.Minute, expectedDelay: 2 * time.Second},
 	} {
 		var meter Meter

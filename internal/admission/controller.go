@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"voltra.dev/voltra/internal/params"
 )
 
 const (
@@ -48,8 +50,9 @@ type State struct {
 // stops admission as soon as the entries stop. Outcomes arrive in bursts, so a limit on all pending payments would admit in bursts too.
 type Controller struct {
 	State
-	minLimits [ResourceCount]float64
-	maxLimit  float64
+	minLimits      [ResourceCount]float64
+	maxLimit       float64
+	isLargeNetwork bool
 	// usage is the recent peak of the queued payments.
 	usage float64
 	// baseLimit is the limit without an excess delay, and has risen for riseTime.
@@ -63,13 +66,23 @@ type Controller struct {
 func NewController(maxLimit float64, validatorCount int, gatewayCount float64) Controller {
 	least := minLimit * gatewayCount
 	leastForProcessors := max(least, min(minNetworkLimit/float64(validatorCount), minProcessorLimit*gatewayCount))
-	return Controller{State: State{Limit: maxLimit, RetryAfter: MinRetryAfter}, baseLimit: maxLimit, maxLimit: maxLimit, minLimits: [...]float64{
-		ResourceLanes: least, ResourceLinks: least, ResourceSample: leastForProcessors, ResourceProcessors: leastForProcessors,
-	}}
+	return Controller{
+		State: State{Limit: maxLimit, RetryAfter: MinRetryAfter}, baseLimit: maxLimit, maxLimit: maxLimit, isLargeNetwork: validatorCount > params.MaxFullSampleCount,
+		minLimits: [...]float64{ResourceLanes: least, ResourceLinks: least, ResourceSample: leastForProcessors, ResourceProcessors: leastForProcessors},
+	}
 }
 
 // RecordDecline notes that a payment was beyond the limit.
 func (c *Controller) RecordDecline() { c.declineTime, c.HasDeclined = TargetDelay, true }
+
+// getDemand returns the usage, in a large network without the effect of the latest division. That effect would lower
+// the base to its least value in the seconds that the delays of such a network need to follow the limit.
+func (c *Controller) getDemand() float64 {
+	if c.isLargeNetwork {
+		return c.usage * c.baseLimit / c.Limit
+	}
+	return c.usage
+}
 
 // AdjustLimit is called in each round, elapsed after the previous one.
 func (c *Controller) AdjustLimit(elapsed time.Duration, queuedCount int, delays Delays) {
@@ -79,7 +92,7 @@ func (c *Controller) AdjustLimit(elapsed time.Duration, queuedCount int, delays 
 	ratio, least := delay.Seconds()/TargetDelay.Seconds(), c.minLimits[slices.Index(delays[:], delay)]
 	if ratio > 1 {
 		// The base starts at the usage, so the payments of a burst stay admitted.
-		decreased := min(c.baseLimit, c.usage) * math.Exp(-gain*min(ratio-1, maxExcess)*elapsed.Seconds())
+		decreased := min(c.baseLimit, c.getDemand()) * math.Exp(-gain*min(ratio-1, maxExcess)*elapsed.Seconds())
 		c.baseLimit, c.riseTime = min(c.baseLimit, max(decreased, least)), 0
 	} else {
 		c.riseTime = min(c.riseTime+elapsed, 4*usageWindow)

@@ -18,6 +18,8 @@ const TargetDelay = 400 * time.Millisecond
 const (
 	// A payment waits about this many times for a thread, for the verification of batches and for a link.
 	schedulingWaitCount, verificationWaitCount, linkWaitCount = 6, 2, 4
+	// Declines relieve slow members only in part, because the rounds cost them time at any load. So the decisions may lose twice the target.
+	decisionDivisor = 2
 	// The Meter reports the median of windowTickCount ticks, so a pause of any length is no queue delay.
 	windowTickCount = 7
 	// statementLifetime exceeds the interval between a member's refreshes.
@@ -108,7 +110,7 @@ func (m *Meter) RecordStatement(now time.Time, member protocol.ValidatorIndex, p
 func (m *Meter) RecordTick(now time.Time, waits Waits, sample []protocol.ValidatorIndex) {
 	index := m.tickCount % windowTickCount
 	m.tickCount++
-	m.processors[index], m.links[index], m.decisions[index] = waits.GetProcessorDelay(), linkWaitCount*waits.Link, waits.Decision
+	m.processors[index], m.links[index], m.decisions[index] = waits.GetProcessorDelay(), linkWaitCount*waits.Link, waits.Decision/decisionDivisor
 	processorDelay, linkDelay := m.GetStatement()
 	m.sortStatements(now, sample, ResourceLinks)
 	linkDelay = max(linkDelay, m.getStatedDelay(trustedShareDivisor))

@@ -53,7 +53,7 @@ func TestSampledNetworksAreSoundAndLive(t *testing.T) {
 
 // TestSmallNetworks restates the quorum intersection argument by counting, without ComputeBound.
 func TestSmallNetworks(t *testing.T) {
-	for validatorCount := 1; validatorCount <= maxFullSampleCount; validatorCount++ {
+	for validatorCount := 1; validatorCount <= MaxFullSampleCount; validatorCount++ {
 		p := computeParameters(t, validatorCount)
 		honestCount, faultyCount := p.CountHonest(), p.FaultyCount
 		honestSupport := p.Alpha - faultyCount // honest votes, and honest locks, behind a decision

@@ -17,8 +17,8 @@ const (
 	// minDecidingShare is the share of the other validators that must then decide by rounds.
 	// The remainder decide by adoption.
 	minDecidingShare = 0.85
-	// maxFullSampleCount is the largest network in which every sample is the whole validator list.
-	maxFullSampleCount = 128
+	// MaxFullSampleCount is the largest network in which every sample is the whole validator list.
+	MaxFullSampleCount = 128
 	// spareReportPercent is the share of the honest validators without whose reports a proposal
 	// must still settle every entry.
 	spareReportPercent = 1
@@ -37,7 +37,7 @@ func Compute(validatorCount int) (Parameters, error) {
 		return Parameters{}, err
 	}
 	p := Parameters{ValidatorCount: validatorCount, FaultyCount: validatorCount / 5}
-	if validatorCount <= maxFullSampleCount {
+	if validatorCount <= MaxFullSampleCount {
 		p.SampleSize, p.Alpha = validatorCount, (validatorCount+p.FaultyCount)/2+1
 		p.Beta, p.LockConfidence = minBeta, minLockConfidence
 		return p.DeriveThresholds(SecurityBits)
