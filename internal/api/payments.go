@@ -24,9 +24,9 @@ type paymentOutput struct {
 var errPaymentNotFound = newProblem(http.StatusNotFound, "payment_not_found", "this validator has no record of the payment, which says nothing about its outcome")
 
 func (s *Server) registerPaymentRoutes() {
-	s.mux.HandleFunc(http.MethodPost+" "+submitPath, s.serveSubmission)
-	s.mux.HandleFunc(http.MethodPost+" "+batchPath, s.serveBatch)
-	s.mux.HandleFunc(http.MethodPost+" "+voidPath, s.serveSubmission)
+	s.mux.HandleFunc(http.MethodPost+" "+submitPath, s.applyWindow(s.serveSubmission))
+	s.mux.HandleFunc(http.MethodPost+" "+batchPath, s.applyWindow(s.serveBatch))
+	s.mux.HandleFunc(http.MethodPost+" "+voidPath, s.applyWindow(s.serveSubmission))
 	s.mux.HandleFunc(http.MethodPost+" "+outcomePath, s.serveOutcome)
 	registerRoute(s, huma.Operation{
 		OperationID: "get-payment", Method: http.MethodGet, Path: "/v1/payments/{payment_id}",

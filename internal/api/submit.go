@@ -39,15 +39,28 @@ type submitInput struct {
 	isLowPriority    bool
 }
 
+// submissionHandler writes a response unless it returns a failure. isSaturated is that of requestSubmission.
+type submissionHandler func(http.ResponseWriter, *http.Request, *httplimit.Submission) (failure *problem, isSaturated bool)
+
+// applyWindow calls serve within the window of the request's connection, which a failure can reduce.
+func (s *Server) applyWindow(serve submissionHandler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		passed, isPassed := s.StartSubmission(request)
+		if !isPassed {
+			s.writeProblem(writer, s.chooseRejection().problem)
+			return
+		}
+		defer passed.FinishResponse()
+		if failure, isSaturated := serve(writer, request, &passed); failure != nil {
+			passed.RecordFailure(isSaturated)
+			s.writeProblem(writer, failure)
+		}
+	}
+}
+
 // serveSubmission is not called by huma, whose deep call stack would double the
 // stack of every waiting submission. See journal/api-cost.md.
-func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Request) {
-	passed, isPassed := s.StartSubmission(request)
-	if !isPassed {
-		s.writeProblem(writer, s.chooseRejection().problem)
-		return
-	}
-	defer passed.FinishResponse()
+func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Request, _ *httplimit.Submission) (failure *problem, isSaturated bool) {
 	submitted := new(requestSubmission)
 	if request.URL.Path == voidPath {
 		submitted.void = new(payment.Void)
@@ -56,15 +69,14 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 		s.submitAll(request.Context(), submitted)
 	}
 	if submitted.failure != nil {
-		passed.RecordFailure(submitted.isSaturated)
-		s.writeProblem(writer, submitted.failure)
-		return
+		return submitted.failure, submitted.isSaturated
 	}
 	output := newPaymentOutput(s.buildSingleResponse(request.Context(), submitted))
 	body := responsePool.Get().(*[]byte)
 	defer responsePool.Put(body)
 	*body = append(output.Body.AppendJSON((*body)[:0]), '\n')
 	writeBody(writer, output.Status, jsonContentType, *body)
+	return nil, false
 }
 
 func (s *Server) parseSubmission(request *http.Request, input *submitInput) *problem {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/payment"
 )
 
@@ -26,18 +27,10 @@ var (
 )
 
 // serveBatch answers each line of the request with one line, in the same order. It resolves no old coin, which can take a second each.
-func (s *Server) serveBatch(writer http.ResponseWriter, request *http.Request) {
-	passed, isPassed := s.StartSubmission(request)
-	if !isPassed {
-		s.writeProblem(writer, s.chooseRejection().problem)
-		return
-	}
-	defer passed.FinishResponse()
+func (s *Server) serveBatch(writer http.ResponseWriter, request *http.Request, passed *httplimit.Submission) (failure *problem, isSaturated bool) {
 	submissions, failure := s.readBatch(request)
 	if failure != nil {
-		passed.RecordFailure(false)
-		s.writeProblem(writer, failure)
-		return
+		return failure, false
 	}
 	passed.AddPayments(len(submissions) - 1)
 	// In the order of their sequence numbers, no payment waits behind a gap.
@@ -53,9 +46,10 @@ func (s *Server) serveBatch(writer http.ResponseWriter, request *http.Request) {
 	for _, submitted := range submissions {
 		*body = append(s.appendBatchLine((*body)[:0], submitted), '\n')
 		if _, err := writer.Write(*body); err != nil {
-			return // The client has gone.
+			break // The client has gone.
 		}
 	}
+	return nil, false
 }
 
 // readBatch submits nothing, so a malformed line fails the whole request.
