@@ -1,6 +1,10 @@
+import { computeSha256 } from "./sha256.js";
+
 /** Bytes that WebCrypto accepts. */
 export type Bytes = Uint8Array<ArrayBuffer>;
 
+/** WebCrypto is faster for a longer message. */
+const MAX_SHORT_MESSAGE_SIZE = 1024;
 const HEX_PAIRS = Array.from({ length: 256 }, (_, value) => value.toString(16).padStart(2, "0"));
 
 export function encodeHex(bytes: Uint8Array): string {
@@ -43,8 +47,12 @@ export function encodeUint64(value: bigint): Bytes {
   return bytes;
 }
 
+function countBytes(parts: ArrayLike<number>[]): number {
+  return parts.reduce((total, part) => total + part.length, 0);
+}
+
 export function concatenateBytes(...parts: ArrayLike<number>[]): Bytes {
-  const bytes = new Uint8Array(parts.reduce((total, part) => total + part.length, 0));
+  const bytes = new Uint8Array(countBytes(parts));
   let offset = 0;
   for (const part of parts) {
     bytes.set(part, offset);
@@ -55,5 +63,6 @@ export function concatenateBytes(...parts: ArrayLike<number>[]): Bytes {
 
 /** Returns the SHA-256 of the concatenation of parts. */
 export async function computeHash(...parts: ArrayLike<number>[]): Promise<Bytes> {
+  if (countBytes(parts) <= MAX_SHORT_MESSAGE_SIZE) return computeSha256(parts);
   return new Uint8Array(await crypto.subtle.digest("SHA-256", concatenateBytes(...parts)));
 }

@@ -27,7 +27,7 @@ export interface SignedDigest {
 
 const DOMAIN = encodeText("voltra/attestation/1");
 const STATUS_BYTES = { final: 1, refused: 2, duplicate: 3 };
-const MAX_CACHED_ROOT_COUNT = 8192;
+const MAX_CACHED_CHECK_COUNT = 8192;
 const MAX_FORGERY_PROBABILITY = 2 ** -64;
 /** From this size on, the listed thresholds allow for one removed key. */
 const MIN_SLACK_VALIDATOR_COUNT = 312;
@@ -57,6 +57,11 @@ function selectThresholds(validatorCount: number, listed: readonly Threshold[]):
   });
 }
 
+/** Returns one character for each byte. Spreading bytes would take ten times as long. */
+function encodeBinary(bytes: Bytes): string {
+  return Reflect.apply(String.fromCharCode, undefined, bytes);
+}
+
 /** The validators of consecutive epochs. */
 export class Configuration {
   readonly validatorCount: number;
@@ -64,7 +69,7 @@ export class Configuration {
   readonly #listedThresholds: readonly Threshold[];
   readonly quorum: number | undefined;
   readonly #importedKeys: Promise<CryptoKey>[] = [];
-  /** Recent and running signature checks. One root covers many outcomes, which arrive together. */
+  /** Recent and running signature checks. One root or batch statement covers many outcomes, which arrive together. */
   readonly #signatureChecks = new Map<string, Promise<boolean>>();
 
   constructor(readonly networkId: Bytes, readonly number: number, readonly firstEpoch: number, readonly publicKeys: readonly Bytes[], { quorum, thresholds }: Rules) {
@@ -141,16 +146,16 @@ export class Configuration {
     const { validator, signature } = attestation;
     const root = await computeRoot(leaf, attestation);
     if (!this.publicKeys[validator] || !root) return false;
-    const cacheKey = `${validator}:${String.fromCharCode(...root, ...signature)}`;
-    if (!this.#signatureChecks.has(cacheKey)) {
-      if (this.#signatureChecks.size >= MAX_CACHED_ROOT_COUNT) this.#signatureChecks.clear();
-      this.#signatureChecks.set(cacheKey, computeHash(DOMAIN, this.networkId, root).then((digest) => this.#verifyDigest(validator, digest, signature)));
-    }
-    return this.#signatureChecks.get(cacheKey)!;
+    return this.#verifyDigest(validator, await computeHash(DOMAIN, this.networkId, root), signature);
   }
 
-  async #verifyDigest(validator: number, digest: Bytes, signature: Bytes): Promise<boolean> {
-    const key = await (this.#importedKeys[validator] ??= crypto.subtle.importKey("raw", this.publicKeys[validator]!, "Ed25519", false, ["verify"]));
-    return crypto.subtle.verify("Ed25519", key, signature, digest);
+  #verifyDigest(validator: number, digest: Bytes, signature: Bytes): Promise<boolean> {
+    const cacheKey = `${validator}:${encodeBinary(digest)}${encodeBinary(signature)}`;
+    if (!this.#signatureChecks.has(cacheKey)) {
+      if (this.#signatureChecks.size >= MAX_CACHED_CHECK_COUNT) this.#signatureChecks.clear();
+      const importedKey = (this.#importedKeys[validator] ??= crypto.subtle.importKey("raw", this.publicKeys[validator]!, "Ed25519", false, ["verify"]));
+      this.#signatureChecks.set(cacheKey, importedKey.then((key) => crypto.subtle.verify("Ed25519", key, signature, digest)));
+    }
+    return this.#signatureChecks.get(cacheKey)!;
   }
 }

@@ -1,3 +1,5 @@
+import { computeSha256 } from "./sha256.js";
+const MAX_SHORT_MESSAGE_SIZE = 1024;
 const HEX_PAIRS = Array.from({ length: 256 }, (_, value) => value.toString(16).padStart(2, "0"));
 export function encodeHex(bytes) {
     let text = "";
@@ -37,8 +39,11 @@ export function encodeUint64(value) {
     new DataView(bytes.buffer).setBigUint64(0, value);
     return bytes;
 }
+function countBytes(parts) {
+    return parts.reduce((total, part) => total + part.length, 0);
+}
 export function concatenateBytes(...parts) {
-    const bytes = new Uint8Array(parts.reduce((total, part) => total + part.length, 0));
+    const bytes = new Uint8Array(countBytes(parts));
     let offset = 0;
     for (const part of parts) {
         bytes.set(part, offset);
@@ -47,5 +52,7 @@ export function concatenateBytes(...parts) {
     return bytes;
 }
 export async function computeHash(...parts) {
+    if (countBytes(parts) <= MAX_SHORT_MESSAGE_SIZE)
+        return computeSha256(parts);
     return new Uint8Array(await crypto.subtle.digest("SHA-256", concatenateBytes(...parts)));
 }

@@ -3,7 +3,7 @@ import { computeHash, decodeHex, encodeText, encodeUint64 } from "./bytes.js";
 import { verifyByZip215 } from "./zip215.js";
 const DOMAIN = encodeText("voltra/attestation/1");
 const STATUS_BYTES = { final: 1, refused: 2, duplicate: 3 };
-const MAX_CACHED_ROOT_COUNT = 8192;
+const MAX_CACHED_CHECK_COUNT = 8192;
 const MAX_FORGERY_PROBABILITY = 2 ** -64;
 const MIN_SLACK_VALIDATOR_COUNT = 312;
 function computeForgeryProbability(validatorCount, prefixLength, requiredCount) {
@@ -28,6 +28,9 @@ function selectThresholds(validatorCount, listed) {
         const requiredCount = Math.min(threshold.required_count + 1, validatorCount);
         return { prefix_length: Math.max(threshold.prefix_length, requiredCount), required_count: requiredCount };
     });
+}
+function encodeBinary(bytes) {
+    return Reflect.apply(String.fromCharCode, undefined, bytes);
 }
 export class Configuration {
     networkId;
@@ -112,16 +115,16 @@ export class Configuration {
         const root = await computeRoot(leaf, attestation);
         if (!this.publicKeys[validator] || !root)
             return false;
-        const cacheKey = `${validator}:${String.fromCharCode(...root, ...signature)}`;
+        return this.#verifyDigest(validator, await computeHash(DOMAIN, this.networkId, root), signature);
+    }
+    #verifyDigest(validator, digest, signature) {
+        const cacheKey = `${validator}:${encodeBinary(digest)}${encodeBinary(signature)}`;
         if (!this.#signatureChecks.has(cacheKey)) {
-            if (this.#signatureChecks.size >= MAX_CACHED_ROOT_COUNT)
+            if (this.#signatureChecks.size >= MAX_CACHED_CHECK_COUNT)
                 this.#signatureChecks.clear();
-            this.#signatureChecks.set(cacheKey, computeHash(DOMAIN, this.networkId, root).then((digest) => this.#verifyDigest(validator, digest, signature)));
+            const importedKey = (this.#importedKeys[validator] ??= crypto.subtle.importKey("raw", this.publicKeys[validator], "Ed25519", false, ["verify"]));
+            this.#signatureChecks.set(cacheKey, importedKey.then((key) => crypto.subtle.verify("Ed25519", key, signature, digest)));
         }
         return this.#signatureChecks.get(cacheKey);
-    }
-    async #verifyDigest(validator, digest, signature) {
-        const key = await (this.#importedKeys[validator] ??= crypto.subtle.importKey("raw", this.publicKeys[validator], "Ed25519", false, ["verify"]));
-        return crypto.subtle.verify("Ed25519", key, signature, digest);
     }
 }
