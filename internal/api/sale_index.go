@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"runtime"
 
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
@@ -70,6 +71,18 @@ func getFilterBit(hash uint64) uint32 { return headFilterUnit << (hash >> 32 % h
 
 func (g *saleGeneration) getOverflowHead(hash, amount uint64) *uint32 {
 	return &g.heads[(hash+amount*(hash|1))>>48%generationBuckets]
+}
+
+// prefetchHeads loads into the cache what addPayment reads first for each of hashes.
+func (x *saleIndex) prefetchHeads(hashes []uint64) {
+	if len(x.generations) == 0 {
+		return
+	}
+	heads, loaded := x.generations[len(x.generations)-1].heads, uint32(0)
+	for _, hash := range hashes {
+		loaded |= heads[hash%generationBuckets]
+	}
+	runtime.KeepAlive(loaded)
 }
 
 // addPayment takes the number of the checkpoint that has applied the payment, or 0.

@@ -3,6 +3,7 @@ package api
 import (
 	"hash/maphash"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ const (
 	maxLiveMatches = 2
 	// A wait keeps the newest maxFinalMatches payments, which leaves a full response beside one of known payments.
 	maxFinalMatches = 2 * payment.MaxSalePayments
+	// waitFilterLength is over ten times the open sales of a gateway in a large network at peak load.
+	waitFilterLength = 1024
 )
 
 // sale is what a till waits for. The amount is part of it, so that nobody can hide a payment behind smaller ones.
@@ -53,8 +56,10 @@ type saleTable struct {
 	// areWaitsDisabled means that no request is held.
 	areWaitsDisabled atomic.Bool
 
-	mutex           sync.Mutex
-	waits           map[sale]*saleWait
+	mutex sync.Mutex
+	waits map[sale]*saleWait
+	// waitFilter counts the keys of waits by hashReference, which saves most payments their lookups.
+	waitFilter      [waitFilterLength]uint32
 	finals, applied saleIndex
 	// restored holds the payments from before the start, newest first. It has the generations that applied leaves free.
 	restored saleIndex
@@ -79,6 +84,7 @@ func (t *saleTable) addWait(awaited sale) *saleWait {
 	if wait == nil {
 		wait = &saleWait{saleMatches: saleMatches{changed: make(chan struct{})}}
 		t.waits[awaited] = wait
+		*t.getFilterCount(t.hashReference(awaited))++
 		t.addIndexedMatches(wait, awaited, &t.finals)
 		t.addIndexedMatches(wait, awaited, &t.applied)
 		t.addIndexedMatches(wait, awaited, &t.restored)
@@ -119,12 +125,15 @@ func (t *saleTable) hashReference(hashed sale) uint64 {
 	return maphash.Comparable(t.seed, sale{payee: hashed.payee, reference: hashed.reference})
 }
 
+func (t *saleTable) getFilterCount(hash uint64) *uint32 { return &t.waitFilter[hash%waitFilterLength] }
+
 func (t *saleTable) removeWait(awaited sale, wait *saleWait) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.waitCount.Add(-1)
 	if wait.requestCount--; wait.requestCount == 0 {
 		delete(t.waits, awaited)
+		*t.getFilterCount(t.hashReference(awaited))--
 	}
 }
 
@@ -149,45 +158,70 @@ func (w *saleWait) addMatch(fields *payment.Payment, isFinal bool) {
 	}
 }
 
-// matchPayment requires the mutex. index is nil for a payment that is not final. The zero reference identifies no sale.
-func (t *saleTable) matchPayment(matched *lane.Payment, index *saleIndex, number uint64) {
-	if matched.Reference == (payment.Reference{}) || matched.IsVoid() {
-		return
+// matchBlock takes up to finalBlockLength payments, and requires the mutex. index is nil for payments that are not final.
+// Its first loops let the cache misses overlap.
+func (t *saleTable) matchBlock(block []*lane.Payment, index *saleIndex, number uint64) {
+	var hashes [finalBlockLength]uint64
+	var loaded uint64
+	for _, matched := range block {
+		loaded |= uint64(matched.Payee[0]|matched.Reference[15]) | uint64(matched.PayerIndex)
 	}
-	paid := sale{payee: matched.Payee, reference: matched.Reference, amount: matched.Amount}
-	if index != nil {
-		index.addPayment(t.hashReference(paid), matched, number)
-		if wait := t.waits[sale{payee: paid.payee, reference: paid.reference}]; wait != nil {
-			wait.addMatch(&matched.Payment, true)
+	for position, matched := range block {
+		hashes[position] = t.hashReference(sale{payee: matched.Payee, reference: matched.Reference})
+	}
+	if runtime.KeepAlive(loaded); index != nil {
+		index.prefetchHeads(hashes[:len(block)])
+	}
+	for position, matched := range block {
+		if matched.Reference == (payment.Reference{}) || matched.IsVoid() { // The zero reference identifies no sale.
+			continue
+		}
+		if index != nil {
+			index.addPayment(hashes[position], matched, number)
+		}
+		if *t.getFilterCount(hashes[position]) > 0 {
+			t.matchWaits(matched, index != nil)
 		}
 	}
-	if wait := t.waits[paid]; wait != nil {
-		wait.addMatch(&matched.Payment, index != nil)
+}
+
+func (t *saleTable) matchWaits(matched *lane.Payment, isFinal bool) {
+	if wait := t.waits[sale{payee: matched.Payee, reference: matched.Reference}]; wait != nil && isFinal {
+		wait.addMatch(&matched.Payment, true)
+	}
+	if wait := t.waits[sale{payee: matched.Payee, reference: matched.Reference, amount: matched.Amount}]; wait != nil {
+		wait.addMatch(&matched.Payment, isFinal)
 	}
 }
 
+// recordLive takes up to finalBlockLength payments.
 func (t *saleTable) recordLive(block []lane.Payment) {
+	var payments [finalBlockLength]*lane.Payment
+	for position := range block {
+		payments[position] = &block[position]
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for index := range block {
-		t.matchPayment(&block[index], nil, 0)
-	}
+	t.matchBlock(payments[:len(block)], nil, 0)
 }
 
+// recordFinals takes up to finalBlockLength payments.
 func (t *saleTable) recordFinals(block []finality.Finalized) {
+	var payments [finalBlockLength]*lane.Payment
+	for position, final := range block {
+		payments[position] = final.Payment
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, final := range block {
-		t.matchPayment(final.Payment, &t.finals, 0)
-	}
+	t.matchBlock(payments[:len(block)], &t.finals, 0)
 }
 
 // recordApplied also covers the payments that this validator has not finalized by rounds. index is applied or restored.
 func (t *saleTable) recordApplied(block []*lane.Payment, index *saleIndex, number uint64) (isRestoredComplete bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, applied := range block {
-		t.matchPayment(applied, index, number)
+	for part := range slices.Chunk(block, finalBlockLength) {
+		t.matchBlock(part, index, number)
 	}
 	generations := t.restored.generations
 	keptCount := min(len(generations), t.applied.maxGenerationCount-len(t.applied.generations))

@@ -219,8 +219,8 @@ func BenchmarkSaleTable(b *testing.B) {
 	for range 50 {
 		table.recordApplied(pointers, &table.applied, 1)
 	}
-	for index := range uint64(1000) {
-		table.addWait(sale{amount: index})
+	for index := range byte(100) {
+		table.addWait(sale{reference: payment.Reference{index}})
 	}
 	b.Run("payment", func(b *testing.B) {
 		for start := 0; start < b.N; start += finalBlockLength {
