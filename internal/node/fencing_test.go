@@ -1,12 +1,12 @@
 package node
 
 import (
+	"crypto/rand"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -83,40 +83,67 @@ func (r *memoryRegister) resetValue() (registerID string, err error) {
 	return registerID, nil
 }
 
-func TestImageIsStaleDespiteAVouch(t *testing.T) {
-	chain := storagetest.NewChain(t, storagetest.Options{ValidatorCount: 5, WalletCount: 10, ImageInterval: 8}, 0)
-	register, configuration := &memoryRegister{}, config.GetDefault()
-	n := &node{options: Options{Config: configuration}, logger: slog.New(slog.DiscardHandler), health: &health{}}
-	n.metrics = newNodeMetrics(n)
-	isStaleAtStart := func(directory string) bool {
-		options := chain.GetOptions(nil)
-		options.Directory, configuration.Storage.DataDirectory = directory, directory
-		store, recovery := storagetest.OpenStore(t, options)
-		require.False(t, recovery.IsStale, "the directory is stale without the register")
-		n.guard = fencing.NewGuard(fencing.Config{Register: register, Owner: time.Now().String(), ObserveRequest: n.observeRegisterRequest})
-		_, err := (&session{node: n, store: store}).acquireRegister(recovery)
-		require.NoError(t, err)
-		require.NoError(t, store.Close())
-		return recovery.IsStale
+// fencedValidator starts on several directories with one register.
+type fencedValidator struct {
+	*node
+	register *memoryRegister
+	chain    *storagetest.Chain
+	// original has had one start, and duplicate is a copy of it.
+	original, duplicate string
+}
+
+func newFencedValidator(t *testing.T) *fencedValidator {
+	v := &fencedValidator{
+		node:     &node{options: Options{Config: config.GetDefault()}, logger: slog.New(slog.DiscardHandler), health: &health{}},
+		register: &memoryRegister{}, original: filepath.Join(t.TempDir(), "data"), duplicate: t.TempDir(),
+		chain: storagetest.NewChain(t, storagetest.Options{ValidatorCount: 5, WalletCount: 10, ImageInterval: 8}, 0),
 	}
-	original, image := filepath.Join(t.TempDir(), "data"), t.TempDir()
-	require.NoError(t, storage.Format(nil, original, chain.Genesis.Validators[0].PublicKey))
-	require.NoError(t, storage.ReplaceRegister(original, register.resetValue))
-	require.False(t, isStaleAtStart(original))
-	require.NoError(t, os.CopyFS(image, os.DirFS(original)))
-	require.False(t, isStaleAtStart(original))
+	v.metrics = newNodeMetrics(v.node)
+	require.NoError(t, storage.Format(nil, v.original, v.chain.Genesis.Validators[0].PublicKey))
+	require.NoError(t, storage.ReplaceRegister(v.original, v.register.resetValue))
+	require.Equal(t, startResult{}, v.startOn(t, v.original))
+	require.NoError(t, os.CopyFS(v.duplicate, os.DirFS(v.original)))
+	return v
+}
+
+type startResult struct{ isStaleWithoutRegister, isStale bool }
+
+func (v *fencedValidator) startOn(t *testing.T, directory string) (result startResult) {
+	options := v.chain.GetOptions(nil)
+	options.Directory, v.options.Config.Storage.DataDirectory = directory, directory
+	store, recovery := storagetest.OpenStore(t, options)
+	result.isStaleWithoutRegister = recovery.IsStale
+	v.guard = fencing.NewGuard(fencing.Config{Register: v.register, Owner: rand.Text(), ObserveRequest: v.observeRegisterRequest})
+	_, err := (&session{node: v.node, store: store}).acquireRegister(recovery)
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+	result.isStale = recovery.IsStale
+	return result
+}
+
+// The copy has the registered stamp, but its seal makes it stale, so the standby never votes.
+func TestStaleStandbyLeavesTheFirstDiskCurrent(t *testing.T) {
+	validator := newFencedValidator(t)
+	require.True(t, validator.startOn(t, validator.duplicate).isStale)
+	require.False(t, validator.startOn(t, validator.original).isStale, "the first disk is behind its register")
+}
+
+func TestImageIsStaleDespiteAVouch(t *testing.T) {
+	validator := newFencedValidator(t)
+	image := validator.duplicate
+	require.Equal(t, startResult{}, validator.startOn(t, validator.original))
 
 	require.NoError(t, storage.Vouch(image))
-	require.True(t, isStaleAtStart(image))
+	require.Equal(t, startResult{isStale: true}, validator.startOn(t, image))
 	require.ErrorIs(t, storage.Vouch(image), storage.ErrBehindRegister)
 	require.ErrorIs(t, storage.VouchWithLostVotes(image), storage.ErrBehindRegister)
-	require.NoError(t, storage.ReplaceRegister(image, register.resetValue))
+	require.NoError(t, storage.ReplaceRegister(image, validator.register.resetValue))
 	require.NoError(t, storage.VouchWithLostVotes(image))
-	require.False(t, isStaleAtStart(image))
+	require.Equal(t, startResult{}, validator.startOn(t, image))
 
-	_, err := n.openGuard()
+	_, err := validator.openGuard()
 	require.ErrorContains(t, err, "fencing.endpoints is empty")
-	require.NoError(t, RemoveRegister(configuration))
-	_, err = n.openGuard()
+	require.NoError(t, RemoveRegister(validator.options.Config))
+	_, err = validator.openGuard()
 	require.NoError(t, err)
 }
