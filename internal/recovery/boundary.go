@@ -29,6 +29,9 @@ func (m *Machine) isLagging(number uint64) bool {
 	return m.config.Members.UsesLongReservations && number < max(m.getHighestNumber(), membership.MaxReplierLag)-membership.MaxReplierLag
 }
 
+// IsLagging reports whether this validator has long reservations, and is over membership.MaxReplierLag checkpoints behind its highest certificate.
+func (m *Machine) IsLagging() bool { return m.isLagging(m.getAppliedNumber()) }
+
 // HandleHandover drops what the old keys of peers have sent. boundary is that of the first handover that this validator has just learned of.
 func (m *Machine) HandleHandover(now time.Time, boundary uint64, peers []protocol.ValidatorIndex) {
 	state := &m.reservations

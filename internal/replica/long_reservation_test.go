@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
@@ -297,4 +298,25 @@ func TestStalledPathKeepsTheCrashClaimOfAnEarlierStart(t *testing.T) {
 	n.waitUntil("validator 1 to vote", machine.isReady)
 	require.Greater(t, queryProgress(machine, 0).UncertainEpoch, claim.LastEpoch)
 	require.Equal(t, claim, queryProgress(machine, 0).Bound)
+}
+
+// Validators 0 and 1 are cut off until their reservations have ended. The quorum then needs both, so each needs the ack of the other.
+func TestLaggingVotersWithEndedReservationsCompleteAQuorum(t *testing.T) {
+	const laggingCount, missedCheckpointCount = 2, 50
+	n := startLongTestNetwork(t, 3)
+	n.isLost = func(next delivery) bool { return (next.from < laggingCount) != (next.to < laggingCount) }
+	for range missedCheckpointCount {
+		n.runCheckpointCount(laggingCount, 1)
+	}
+	clear(n.replicas[n.genesis.Parameters.Quorum:])
+
+	// Without acks, a voter opens only epochs that have a certificate.
+	n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]) == wire.KindReservationAck }
+	n.runFor(20 * time.Second)
+	machine := n.replicas[0]
+	require.False(t, machine.recovery.IsReserved(machine.header.Number))
+	require.Equal(t, machine.downloader.GetHighestNumber()-membership.MaxReplierLag, machine.header.Number)
+
+	n.isLost = nil
+	n.requireResumption(len(n.disks))
 }
