@@ -126,6 +126,8 @@ type Target struct {
 	Rules lane.Rules
 	// IsStalled tells that only checkpoints decide entries, so that a second one would only use up the lanes.
 	IsStalled bool
+	// ImpairedLanes lists the lanes whose entries get a second one before they lag.
+	ImpairedLanes []int
 	// FitCount, if set, returns how many of availableCount payments the batch takes. The newest others wait for the next one.
 	FitCount func(availableCount int) int
 }
@@ -434,7 +436,8 @@ func (b *Batcher) canOvertake(target Target, entry snow.Entry) bool {
 	if target.IsStalled {
 		return b.withheldLanes&(1<<entry.Lane) != 0
 	}
-	return b.config.Entries.IsLagging(entry, lagToleranceTicks)
+	return b.config.Entries.IsLagging(entry, lagToleranceTicks) ||
+		slices.Contains(target.ImpairedLanes, entry.Lane) && !slices.Contains(target.ImpairedLanes, target.Lane)
 }
 
 // findForgers returns the gateways that forwarded an invalid signature. An honest gateway verifies first.

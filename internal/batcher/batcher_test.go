@@ -20,10 +20,11 @@ import (
 // fixture is the batcher of lane 0.
 type fixture struct {
 	*validatortest.Fixture
-	t         *testing.T
-	batcher   *Batcher
-	isStalled bool
-	fitCount  func(int) int
+	t             *testing.T
+	batcher       *Batcher
+	isStalled     bool
+	fitCount      func(int) int
+	impairedLanes []int
 }
 
 func newFixture(t *testing.T) fixture {
@@ -45,6 +46,7 @@ func (f fixture) expectBatch(limit int, expected ...*lane.Payment) {
 	f.Now = f.Now.Add(maxReorderTime + time.Millisecond)
 	var packed []lane.Payment
 	target := Target{Epoch: f.Ledger.GetHeader().Number + validatortest.OpenEpoch, IsStalled: f.isStalled, FitCount: f.fitCount, Rules: lane.Rules{MaxBatchPayments: 100, MaxBatchRecords: testBatchRecords, TimeMillis: uint64(f.Now.UnixMilli())}}
+	target.ImpairedLanes = f.impairedLanes
 	f.batcher.PackPayments(f.Now, target, limit, func(_ time.Time, payments []lane.Payment) { packed = payments })
 	f.RunJobs()
 	if !slices.EqualFunc(packed, expected, func(actual lane.Payment, expected *lane.Payment) bool { return actual.ID == expected.ID }) {
@@ -105,6 +107,20 @@ func TestBatcherPacksNoSecondEntryWhileAllLanesAreSlow(t *testing.T) {
 		f.DecidePayment(laneIndex, f.CreatePayment(uint64(2+laneIndex)))
 	}
 	f.Voter.Step()
+	f.forwardPayments(1, retried)
+	f.expectBatch(100, retried)
+}
+
+func TestOnlyAnUnimpairedLanePacksAnEntryOfAnImpairedOneBeforeItLags(t *testing.T) {
+	f := newFixture(t)
+	retried := f.CreatePayment(1)
+	f.AddEntry(1, retried, snow.Voted)
+	f.DelayAllLanes()
+	for _, f.impairedLanes = range [][]int{{2}, {0, 1}} {
+		f.forwardPayments(1, retried)
+		f.expectBatch(100)
+	}
+	f.impairedLanes = []int{1}
 	f.forwardPayments(1, retried)
 	f.expectBatch(100, retried)
 }

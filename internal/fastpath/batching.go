@@ -70,7 +70,7 @@ func (e *Engine) sealBatch(now time.Time) {
 	// Without an outage, the stall can be a batch that a faulty batcher has given only to the other batchers.
 	target.IsStalled = e.rounds.isStalled && e.detector.IsOutage()
 	if e.sampleRoute != nil {
-		target.FitCount = e.fitBatch
+		target.FitCount, target.ImpairedLanes = e.fitBatch, e.voter.ListImpairedLanes()
 	}
 	e.config.Batcher.PackPayments(now, target, limit, func(_ time.Time, payments []lane.Payment) {
 		header := epoch.GetNextHeader(laneIndex)

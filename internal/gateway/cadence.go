@@ -13,7 +13,7 @@ const (
 	// A lane is paused after pauseRounds without a batch. One batch that is lost or late leaves a gap of two.
 	pauseRounds = 3
 	// After a batch with minLoadedPaymentCount, an honest batcher has a payment in each of the next rounds.
-	minLoadedPaymentCount = 16
+	minLoadedPaymentCount = 8
 	// pausedLaneTime covers the two epochs after which a checkpoint replaces the batcher of an avoided lane.
 	pausedLaneTime = 2 * impairedTime
 )
@@ -44,7 +44,7 @@ func (r *router) avoidPausedLanes(now time.Time) {
 		arrival := &r.lanes[laneIndex].arrival
 		if arrival.isLoaded && now.Sub(arrival.time) >= pauseRounds*r.roundInterval && r.arrivalCount-arrival.number >= pauseRounds*(len(r.lanes)-1) {
 			arrival.isLoaded = false
-			r.lanes[laneIndex].pausedUntil = now.Add(pausedLaneTime)
+			r.lanes[laneIndex].pausedAt = now
 		}
 	}
 }

@@ -27,6 +27,8 @@
 //   - The batcher packs many rivals of other chains, or spent coins, so that its batches wait for space in the
 //     statuses. Retries and the checkpoint settle the entries of those batches.
 //
+// In a large network, the payments in a lane that pauses or falls behind are retried before their timeout (early_retry.go).
+//
 // # Admission
 //
 // One controller limits the payments that wait for an entry (controller.go). It admits a new payment while fewer than

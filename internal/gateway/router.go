@@ -66,8 +66,8 @@ type router struct {
 type laneHealth struct {
 	batcher      protocol.ValidatorIndex
 	avoidedUntil time.Time
-	// pausedUntil ends the mark of avoidPausedLanes.
-	pausedUntil time.Time
+	// pausedAt and impairedAt are the latest times of the marks that all gateways set together.
+	pausedAt, impairedAt time.Time
 	// suspectedUntil is the latest time for which AvoidBatchers has named the batcher.
 	suspectedUntil time.Time
 	lastBatch      int // router.batchCount at the lane's latest batch
@@ -78,7 +78,7 @@ type laneHealth struct {
 // compareMarks orders lanes by the remaining time of their marks. That of a pause only breaks ties, because a slow lane still delivers.
 func (h *laneHealth) compareMarks(now time.Time, other *laneHealth) int {
 	compareEnds := func(first, second time.Time) int { return cmp.Compare(max(first.Sub(now), 0), max(second.Sub(now), 0)) }
-	return cmp.Or(compareEnds(h.avoidedUntil, other.avoidedUntil), compareEnds(h.pausedUntil, other.pausedUntil))
+	return cmp.Or(compareEnds(h.avoidedUntil, other.avoidedUntil), compareEnds(h.pausedAt.Add(pausedLaneTime), other.pausedAt.Add(pausedLaneTime)))
 }
 
 func newRouter(laneCount int, gatewayCount float64) router {
@@ -114,6 +114,7 @@ func (g *Gateway) RecordBatch(laneIndex int) {
 // same round, so none has to learn it from a slow payment of its own.
 func (g *Gateway) RecordImpairment(now time.Time, laneIndex int) {
 	g.router.avoidLane(laneIndex, now.Add(impairedTime))
+	g.router.lanes[laneIndex].impairedAt = now
 }
 
 // SetVerificationDelay tells the gateway for how long the oldest received batch has waited for its verification,
