@@ -199,8 +199,7 @@ func (e *Engine) sendStatus(now time.Time, isRound bool) (isSent bool) {
 	header := e.env.BuildStatusHeader(now)
 	header.IsRefresh, header.Salt, header.RepeatMillis = isRefresh, e.drawSalt(), e.rounds.measureRepeatWindow(now, isRound)
 	header.ObservesOutage, header.IsInterim = e.detector.ObservesOutage(), !isRound
-	status := e.voter.BuildStatus(header, min(statusTargetBytes, e.countBytesBesideShard()))
-	status.Received = e.listReceivedChains()
+	status := e.voter.BuildStatus(header, min(statusTargetBytes, e.countBytesBesideShard()), e.listReceivedChains()...)
 	firstEpoch, lastEpoch := e.epochs[0].number, e.epochs[1].number
 	switch {
 	case isRefresh:

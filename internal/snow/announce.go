@@ -26,11 +26,8 @@ const (
 	floodedLaneBytes = 24
 	// minRefreshBytes is what a refresh spends on copies even if the rest of it exceeds the target size.
 	minRefreshBytes = 4 * ChainHashSize
-	// A claim with exceptions adds about runBits to the runs. The others are the usual sizes of a header and of a section's fields.
-	runBits             = 8
-	headerBytes         = 23
-	sectionBytes        = 3
-	lockCorrectionBytes = 2
+	// A copy of a claim adds about runBits to the runs.
+	runBits = 8
 )
 
 // listedClaim is the claim of a batch with exceptions, and its position in a status.
@@ -62,13 +59,13 @@ func (v *Voter) needsSection(batch *batchState) bool {
 	return v.isActive(batch) || (v.tick-batch.changedTick <= RepeatTicks && len(batch.Payments) > 0)
 }
 
-// BuildStatus returns this tick's status, with header. The caller sends it, because later ones build on it.
+// BuildStatus returns this tick's status, with header and received. The caller sends it, because later ones build on it.
 //
 // Receivers keep earlier answers, so a status covers only the lanes with an active batch, and omits the inactive
 // batches that have exceptions. A lane with too many exceptions has its newest batches omitted, which slows that
 // lane alone. A refresh covers every lane. Copies, which only repair losses, fill a status up to targetBytes:
 // chain hashes that were sent before, decisions whose last round was sent, and in a refresh the omitted inactive batches.
-func (v *Voter) BuildStatus(header StatusHeader, targetBytes int) *Status {
+func (v *Voter) BuildStatus(header StatusHeader, targetBytes int, received ...ReceivedChain) *Status {
 	isRefresh := header.IsRefresh
 	var sections []LaneStatus
 	var chains []*laneState // by section
@@ -88,7 +85,6 @@ func (v *Voter) BuildStatus(header StatusHeader, targetBytes int) *Status {
 	for laneIndex := range lanes {
 		v.includeActive(laneIndex, &lanes[laneIndex], shareBytes)
 	}
-	freeBytes := targetBytes - headerBytes
 	for index, chain := range chains {
 		section := &sections[index]
 		if isRefresh {
@@ -96,22 +92,24 @@ func (v *Voter) BuildStatus(header StatusHeader, targetBytes int) *Status {
 		}
 		if v.isHashRequired(chain, section.Lane) {
 			v.attachHash(chain, section, header.Salt)
-			freeBytes -= ChainHashSize
-		}
-		v.encoded = encodeClaims(v.encoded, section.Claims)
-		if freeBytes -= sectionBytes + len(v.encoded); v.computeLockCorrection(chain, section.Claims) != 0 {
-			freeBytes -= lockCorrectionBytes
 		}
 	}
-	if v.requiredStatusBytes = targetBytes - freeBytes; isRefresh {
-		freeBytes = max(freeBytes, minRefreshBytes)
+	status := &Status{StatusHeader: header, Lanes: sections, Received: received}
+	if v.requiredStatusBytes = v.measureStatus(status, chains); isRefresh {
+		v.requiredRefreshBytes = v.requiredStatusBytes + minRefreshBytes
+		targetBytes = max(targetBytes, v.requiredRefreshBytes)
 	}
-	status := &Status{StatusHeader: header, Lanes: sections}
-	v.includeCopies(status, chains, lanes, freeBytes)
-	for index, chain := range chains {
-		sections[index].LockCorrection = v.computeLockCorrection(chain, sections[index].Claims)
-	}
+	v.includeCopies(status, chains, lanes, targetBytes)
 	return status
+}
+
+// measureStatus sets the lock corrections of status, whose sections are about chains, and returns its encoded size.
+func (v *Voter) measureStatus(status *Status, chains []*laneState) int {
+	for index, chain := range chains {
+		status.Lanes[index].LockCorrection = v.computeLockCorrection(chain, status.Lanes[index].Claims)
+	}
+	v.encoded = status.appendTo(v.encoded[:0])
+	return len(v.encoded)
 }
 
 // includeActive includes the oldest active claims of one lane that start within its limit.
@@ -143,9 +141,11 @@ func (v *Voter) isInLastRound(batch *batchState) bool {
 	})
 }
 
-// includeCopies spends freeBytes on the copies that are due, those that have waited longest first. A copy that does not fit
+// includeCopies fills status up to targetBytes with the copies that are due, those that have waited longest first. A copy that does not fit
 // stays due. Chain hashes leave half of the bytes if there are inactive claims, and the lanes take turns with those.
-func (v *Voter) includeCopies(status *Status, chains []*laneState, lanes []laneExceptions, freeBytes int) {
+// A single byte too many costs each receiver a second datagram, so only the first claim of a refresh can exceed targetBytes.
+func (v *Voter) includeCopies(status *Status, chains []*laneState, lanes []laneExceptions, targetBytes int) {
+	freeBytes := targetBytes - v.requiredStatusBytes
 	turnCount := 0
 	for _, listed := range lanes {
 		slices.SortStableFunc(listed.inactive, func(a, b listedClaim) int { return cmp.Compare(a.batch.refreshedTick, b.batch.refreshedTick) })
@@ -163,13 +163,23 @@ func (v *Voter) includeCopies(status *Status, chains []*laneState, lanes []laneE
 		v.attachHash(chains[index], &status.Lanes[index], status.Salt)
 	}
 	freeBits := 8 * (freeBytes - len(due)*ChainHashSize)
+	var copies []listedClaim
+	minCopyCount := 0
+	if status.IsRefresh {
+		minCopyCount = 1
+	}
 	for turn := 0; turn < turnCount*len(lanes) && freeBits > 0; turn++ {
 		if inactive := lanes[(v.tick+turn)%len(lanes)].inactive; turn/len(lanes) < len(inactive) {
 			next := inactive[turn/len(lanes)]
-			*next.claim, freeBits = next.batch.getClaim(), freeBits-next.bitCount-runBits
-			if next.batch.refreshedTick = v.tick; !v.isActive(next.batch) {
-				next.batch.refreshCount++
-			}
+			*next.claim, freeBits, copies = next.batch.getClaim(), freeBits-next.bitCount-runBits, append(copies, next)
+		}
+	}
+	for v.measureStatus(status, chains) > targetBytes && len(copies) > minCopyCount {
+		*copies[len(copies)-1].claim, copies = Claim{Confidence: None}, copies[:len(copies)-1]
+	}
+	for _, sent := range copies {
+		if sent.batch.refreshedTick = v.tick; !v.isActive(sent.batch) {
+			sent.batch.refreshCount++
 		}
 	}
 }
@@ -180,8 +190,10 @@ func (v *Voter) GetFloodedEpoch(laneIndex int) uint64 { return v.floodedEpochs[l
 // ResetLane forgets that a lane was flooded. The caller invokes it when the batcher has left the live epochs.
 func (v *Voter) ResetLane(laneIndex int) { v.floodedUntil[laneIndex] = 0 }
 
-// GetRequiredStatusBytes returns the size of the last status without its copies.
-func (v *Voter) GetRequiredStatusBytes() int { return v.requiredStatusBytes }
+// GetRequiredStatusBytes returns the least size of the last status or of the last refresh, whichever is greater.
+func (v *Voter) GetRequiredStatusBytes() int {
+	return max(v.requiredStatusBytes, v.requiredRefreshBytes)
+}
 
 // buildClaims returns a claim for each batch of chain. Those with exceptions are None, and added to listed if they are due.
 func (v *Voter) buildClaims(chain *laneState, isRefresh bool, listed *laneExceptions) []Claim {

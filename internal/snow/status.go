@@ -94,7 +94,9 @@ type Status struct {
 }
 
 // Encode returns the status as a message.
-func (s *Status) Encode() []byte {
+func (s *Status) Encode() []byte { return s.appendTo(make([]byte, 0, 32+64*len(s.Lanes))) }
+
+func (s *Status) appendTo(message []byte) []byte {
 	flaggedView := uint64(s.View) << 4
 	if s.IsInterim {
 		flaggedView += 8
@@ -108,9 +110,9 @@ func (s *Status) Encode() []byte {
 	if s.IsConfirmed {
 		flaggedView++
 	}
-	message := append(make([]byte, 0, 32+64*len(s.Lanes)), wire.NewMessage(wire.KindStatus, s.Applied, s.encodeProgress(), flaggedView)...)
+	message = append(message, wire.NewMessage(wire.KindStatus, s.Applied, s.encodeProgress(), flaggedView)...)
 	message = append(append(binary.BigEndian.AppendUint32(message, s.ClockMillis), s.RepeatMillis, encodeQueueDelay(s.ProcessorDelay), encodeQueueDelay(s.LinkDelay)), s.Salt[:]...)
-	var claims []byte
+	claims := make([]byte, 0, 256)
 	for index := range s.Lanes {
 		section := &s.Lanes[index]
 		tag, chainHash := encodeLane(s.Applied, section.Epoch, section.Lane), section.ChainHash[:]
