@@ -93,6 +93,7 @@ func (r *Replica) composePackages(now time.Time) {
 		ResumeEntry:     replayGuard.ResumeEntry,
 		OmitsClaims:     r.omitsClaims,
 		LockBudgetBytes: checkpoint.ComputeBudget(members).LevelBytes,
+		MaxStatusBytes:  config.MaxMessageBytes,
 	}, r.header.Number)
 	r.reads = r.newReadMonitor(now)
 	r.certifier = certifier.New(certifier.Config{

@@ -2,6 +2,7 @@ package snow
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -95,7 +96,11 @@ func (v *Voter) BuildStatus(header StatusHeader, targetBytes int, received ...Re
 		}
 	}
 	status := &Status{StatusHeader: header, Lanes: sections, Received: received}
-	if v.requiredStatusBytes = v.measureStatus(status, chains); isRefresh {
+	v.requiredStatusBytes = v.measureStatus(status, chains)
+	if v.omitRepetitions(lanes, v.requiredStatusBytes+minRefreshBytes-cmp.Or(v.config.MaxStatusBytes, math.MaxInt)) {
+		v.requiredStatusBytes = v.measureStatus(status, chains)
+	}
+	if isRefresh {
 		v.requiredRefreshBytes = v.requiredStatusBytes + minRefreshBytes
 		targetBytes = max(targetBytes, v.requiredRefreshBytes)
 	}

@@ -24,7 +24,8 @@
 //     lane that is far beyond its limit is flooded, and gets almost no exceptions for some seconds.
 //   - Repetitions only repair losses, so they take only the space that remains. So do the exceptions of a decided batch
 //     whose last round was sent.
+//   - The unchanged claims of undecided batches take turns once a status exceeds one datagram (repetition.go).
 //
-// A receiver queues statuses until it needs a count, and then decodes identical parts once. A validator that sees in
-// the statuses that it lacks a batch pulls it from two members (repair.go).
+// A receiver queues statuses until it needs a count, and then decodes identical parts once (group.go and pattern.go).
+// A validator that sees in the statuses that it lacks a batch pulls it from two members (repair.go).
 package snow

@@ -190,6 +190,7 @@ func (v *Voter) setConfidence(batch *batchState, entry *entryState, confidence C
 
 func (v *Voter) markChanged(batch *batchState) {
 	batch.hasStaleExceptions = true
+	batch.announcement = announcement{}
 	if batch.changedTick = v.tick; batch.addedTick+overtakenTicks > v.decidedAddedTick {
 		batch.epoch.changedTick = v.tick
 	}
