@@ -4,7 +4,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 
 | Topic | Entries |
 |---|---|
-| Voting | [The voting rule](voting-rule.md), [parameters](parameters.md), [round count](round-count.md), [test of the bound](bound-test.md), [preference between rivals](preference-rule.md), [the fast path](fast-path.md), [round pacing](round-pacing.md), [ticks](tick.md), [interim steps](interim-steps.md), [status size](status-size.md), [status counting](status-counting.md), [settled requests](settled-requests.md), [the choice of a coin](choice-of-a-coin.md) |
+| Voting | [The voting rule](voting-rule.md), [parameters](parameters.md), [round count](round-count.md), [test of the bound](bound-test.md), [preference between rivals](preference-rule.md), [the fast path](fast-path.md), [round pacing](round-pacing.md), [ticks](tick.md), [interim steps](interim-steps.md), [status size](status-size.md), [status counting](status-counting.md), [exceptions under load](exceptions-under-load.md), [settled requests](settled-requests.md), [the choice of a coin](choice-of-a-coin.md) |
 | Checkpoints | [Agreement](checkpoint-agreement.md), [proposal size](proposal-size.md), [traffic](checkpoint-traffic.md), [unbalanced lanes](lane-balance.md), [lanes in a congestion](lanes-in-a-congestion.md), [saturated hosts](saturated-hosts.md), [the critical path of a round](round-critical-path.md), [restart](restart.md), [old disks](disk-identity.md), [catch-up](catch-up.md), [vetoes](vetoes.md), [two clocks](clocks.md), [failure detector](failure-detector.md), [pace](checkpoint-pace.md), [stalled rounds](stalled-checkpoints.md), [outages and slow views](outage-costs.md) |
 | Network | [Transport](transport.md), [path probing](path-probing.md), [fair limits](fair-limits.md), [broadcast](broadcast.md), [traffic](traffic.md), [budgets of peers](peer-budgets.md), [egress scheduler](egress.md) |
 | State | [Account tree](account-tree.md), [state growth](state-growth.md), [the soak](soak.md), [current reads](read-freshness.md), [payment history](payment-history.md), [the back office](back-office.md), [fencing register](fencing-register.md), [damage detection](storage-damage-detection.md), [statement proofs](statement-proofs.md), [archive growth](archive-growth.md), [archive repair](archive-repair.md), [restore from an archive](archive-restore.md), [proven balances](proven-balances.md), [reserves](reserves.md), [key replacement](key-replacement.md) |

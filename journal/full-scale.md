@@ -246,7 +246,7 @@ The first two networks began with a fifth lying (`mixed`) at 15,000 payments/s: 
 - **Early retries made the collapse deep, but are not its only cause.** Without them the rounds are as slow, and so are the checkpoints, at 10 to 13 s.
 - **What remains looks like processor time.** A round takes 114 ms at 7,500 payments/s with liars, 123 ms at 11,250, and 190 ms at 15,000. The event loop has 57% of a validator's time, and counting statuses 16%.
   Those shares are from four profiles of the second network. Gateways also verify batch certificates in the event loop, for 7 to 10% here and under 3% with 2,000 validators, so the smaller network overstates that cost.
-- **A lead that was not tried.** A second entry of a ranged payment can get another coin, and is then an exception in every status. All checkouts are ranged, and the only full-size runs that did not congest had exact payments.
+- **A lead that was not tried.** A second entry of a ranged payment can get another coin, and is then an exception in every status. All checkouts are ranged, and the only full-size runs that did not congest had exact payments. It was [wrong](exceptions-under-load.md#where-the-exceptions-come-from).
 
 ## After the savings in the event loop
 
