@@ -9,7 +9,7 @@ import (
 func TestUnchangedClaimsTakeTurnsWithinOneDatagram(t *testing.T) {
 	const batchCount, paymentCount, maxBytes = 8, 240, 400
 	f := newFixture(t)
-	f.Voter.config.MaxStatusBytes = maxBytes
+	f.config.MaxStatusBytes = maxBytes
 	for laneIndex := range f.config.LaneCount {
 		for range batchCount {
 			f.addLosingBatch(laneIndex, paymentCount)
