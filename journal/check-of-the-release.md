@@ -1,7 +1,7 @@
 # The check of the release of wire version 9
 
-A model that wrote none of the code ran these checks, and its verdicts are model-labelled. They used real processes of commit 6805d710 unless another is named, on one machine whose load average was 20 to 105 on 32 cores.
-They found one regression, [a gap that never filled](bugs/kb87-slow-gap-fill.md#it-returned-and-the-gap-never-filled), and no loss or wrong answer within the fault bound.
+A model that wrote none of the code ran these checks, and its verdicts are model-labelled. They used real processes of commit 6805d710 unless another is named, on one machine whose load average was 20 to 300 on 32 cores.
+They found two regressions, [a halt above 128 validators](bugs/kb1200-lagging-voters-wait-for-each-other.md) and [a gap that never filled](bugs/kb87-slow-gap-fill.md#it-returned-and-the-gap-never-filled). Both are fixed. They found no loss or wrong answer within the fault bound.
 
 ## Data of the releases
 
@@ -49,10 +49,11 @@ These are scripts outside the repository, which show bugs of 78884e1 and 583932b
 All 17 scripts for hosts, links and libraries passed, ten of which fail at 583932b. So did 13 of 14 runs with restored disks, downtime and partitions.
 In the other one, two of five disks are erased, and the network waits for a vouch, as [designed](../docs/operations.md#stale-disks).
 
-Of 127 further cases, PASSCOUNT passed unchanged. A case whose setup no longer fitted was ported, with its trigger and its assertion.
+Of 127 further cases, 92 passed unchanged; the nine that need the most cores ran at eb9bb2aa. A case whose setup no longer fitted was ported, with its trigger and its assertion.
 
 | Cases | Cause of the failure | After the port |
 |---|---|---|
+| 1: overlapping outages of 130 validators, with erased disks | **A regression**, now fixed (KB1200) | A longer cut fails before the fix, and passes with it |
 | 1: an archive fills a gap over a slow link | **A regression**, now fixed | Passes unchanged |
 | 2: old disk images on 40% of the validators (KB1) | Open, and beyond the fault bound | |
 | 4: a bare quorum of 6, or a changed owner after a crash (KB16) | Open halts, which one more validator or a vouch ends | |
@@ -67,7 +68,7 @@ Of 127 further cases, PASSCOUNT passed unchanged. A case whose setup no longer f
 | 2: false rows in a statement | The page is binary now | Replaced by flipping a bit in each of its 1,289 bytes: 1,287 exports exit 5, and 2 are unchanged |
 | 1: a damaged wallet index | Its layout has changed | Passes |
 | 1: dead HTTPS connections | The script edited the new `fencing.tls_*` keys instead of those of `api` | Passes |
-| 5: faulty validators | They use internal packages that have moved | PEERS |
+| 5: faulty validators | They use internal packages that have moved | Pass |
 | 1: a lowered cap on a full disk | See below | Passes |
 
 **A load that had silently stopped.** The last case failed because the directory was already below its cap: it had 0.6 MB, where 583932b had 5 MB.
