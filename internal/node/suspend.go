@@ -3,8 +3,6 @@ package node
 import (
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // minSuspendDuration exceeds the error of measureSuspendedTime.
@@ -20,9 +18,8 @@ func newSuspendDetector() *suspendDetector {
 	start := time.Now()
 	detector := &suspendDetector{measureSuspendedTime: func() time.Duration {
 		// This clock is read first, so that a delay between the two readings cannot look like a suspend.
-		var reading unix.Timespec
-		_ = unix.ClockGettime(continuousClockID, &reading) // It fails only for an unknown clock.
-		return time.Duration(reading.Nano()) - time.Since(start)
+		reading := readContinuousClock()
+		return reading - time.Since(start)
 	}}
 	detector.handledNanos.Store(int64(max(detector.measureSuspendedTime(), detector.measureSuspendedTime())))
 	return detector

@@ -2,7 +2,15 @@
 
 package node
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
 
-// continuousClockID is a monotonic clock that also advances during a suspend.
-const continuousClockID = unix.CLOCK_MONOTONIC_RAW
+	"golang.org/x/sys/unix"
+)
+
+// readContinuousClock reads a monotonic clock that also advances during a suspend.
+func readContinuousClock() time.Duration {
+	var reading unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &reading) // It fails only for an unknown clock.
+	return time.Duration(reading.Nano())
+}
