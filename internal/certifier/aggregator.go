@@ -15,12 +15,17 @@ import (
 const (
 	aggregatorDomain = "voltra/aggregator/1"
 	// Each aggregator of a lane costs a datagram from each signer, and serves about validatorsPerAggregator gateways.
+	// A gateway needs two honest ones, which 0.16% of the lanes with minAggregatorCount lack.
 	validatorsPerAggregator                = 125
-	minAggregatorCount, maxAggregatorCount = 4, 16
+	minAggregatorCount, maxAggregatorCount = 6, 16
 	// rotationEpochs is the time between two changes of an aggregator. Gateways need much less to learn which ones answer.
 	rotationEpochs = 64
-	// answersPerSecond is about twice what an aggregator sends at 15,000 payments/s with a till for each.
+	// answersPerSecond is about what an aggregator sends at 15,000 payments/s with a till for each.
 	answersPerSecond = 1200
+	// requestsPerSecond is the most that all gateways together send for one lane at that load.
+	requestsPerSecond = 2 * 15_000 / 8
+	// answerPeriodSeconds covers enough requests of one gateway that chance rarely doubles their number.
+	answerPeriodSeconds = 2
 	// maxWaitingIndexes bounds the entries of one batch for which one gateway waits. Its other entries are covered
 	// unless a statement excludes them.
 	maxWaitingIndexes = 4 * maxRequestIndexes
@@ -43,9 +48,12 @@ func ListAggregators(members *membership.Configuration, epoch uint64, laneIndex 
 	return aggregators
 }
 
-// getAnswerLimits reserves enough for each gateway that the faulty ones, with all of the shared part, exclude no ordinary gateway.
+// getAnswerLimits reserves twice the mean need of a gateway, so that the faulty ones, with all of the shared part, exclude no ordinary gateway.
 func getAnswerLimits(validatorCount int) peerbudget.Limits {
-	return peerbudget.Limits{Reserved: max(4, 4*answersPerSecond/validatorCount), Shared: answersPerSecond, Period: time.Second}
+	const minReservedCount = 10
+	return peerbudget.Limits{
+		Reserved: max(minReservedCount, 2*requestsPerSecond*answerPeriodSeconds/validatorCount), Shared: answersPerSecond * answerPeriodSeconds, Period: answerPeriodSeconds * time.Second,
+	}
 }
 
 // aggregation holds the statements and the open requests of one batch.

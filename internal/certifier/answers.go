@@ -1,6 +1,7 @@
 package certifier
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ func (c *Certifier) handleAnswer(from protocol.ValidatorIndex, state *laneState,
 	}
 	current := c.fetches[offset]
 	source := &current.asked[current.findAsked(from)]
+	current.answerTick = cmp.Or(current.answerTick, c.tickCount)
 	for _, group := range groups {
 		for _, signature := range group.Signatures {
 			current.countSigner(source, signature.Position)

@@ -58,6 +58,26 @@ func TestAggregatorVerifiesOnlyTheStatementsThatItSends(t *testing.T) {
 	require.Len(t, slices.DeleteFunc(statements, func(statement signedStatement) bool { return !statement.isVerified }), aggregator.rule.Threshold)
 }
 
+func TestUndecidedBatchCostsFewLookupsAndIsSignedDespiteItsProbes(t *testing.T) {
+	const paymentCount = 200
+	n := newNetwork(t)
+	ticket, lookupCount := n.addBatch(paymentCount)[paymentCount-1], 0
+	n.isFinal = func(int, payment.ID) bool {
+		lookupCount++
+		return false
+	}
+	n.certifiers[n.getLane().committee[0]].SignBatches()
+	require.Equal(t, 4, lookupCount)
+
+	n.isFinal = func(_ int, id payment.ID) bool { return id[0]%(paymentCount/4) != 1 } // The first probes fail.
+	n.runRound(ticket)
+	require.False(t, ticket.IsComplete())
+	for _, certifier := range n.certifiers {
+		certifier.Tick()
+	}
+	require.Equal(t, 1, n.countRounds(ticket))
+}
+
 func TestEntryIsCertifiedOnlyOnceAThresholdHoldsItFinal(t *testing.T) {
 	n := newNetwork(t)
 	tickets := n.addBatch(10)
@@ -162,6 +182,9 @@ func TestGatewayReplacesFaultyAggregators(t *testing.T) {
 		},
 	} {
 		for faultyCount, expectedRoundCount := range map[int]int{provenFanout: 1, provenFanout + 1: retryRounds + 1} {
+			if name == "forging" && faultyCount > provenFanout { // A forged answer is an incomplete one.
+				expectedRoundCount--
+			}
 			n := newNetwork(t)
 			faulty := n.certifiers[testGateway].rankings[0].chooseAggregators(n.getLane().aggregators, func(protocol.ValidatorIndex) bool { return false })[:faultyCount]
 			n.editMessage = func(from, _ protocol.ValidatorIndex, payload []byte) []byte {
@@ -216,7 +239,7 @@ func TestRetryFetchesOnlyLostSignaturesAndThenEnds(t *testing.T) {
 		return payload
 	}
 	ticket := n.addBatch(3)[0]
-	for range retryRounds {
+	for range retryRounds - 1 { // An incomplete answer saves a round.
 		require.True(t, n.runRound(ticket))
 	}
 	isLossy = false

@@ -21,5 +21,5 @@
 // aggregators that were the first to answer its last request, and a third one for every 16th batch or after a failure (ranking.go).
 // Its timeouts count rounds from its own outcome, so they grow when the network slows. After the first it asks other
 // aggregators for the missing signatures, and after the second it uses attestations (fetcher.go).
-// It verifies the answers in jobs (answers.go).
+// An incomplete answer shortens the first. It verifies the answers in jobs (answers.go).
 package certifier

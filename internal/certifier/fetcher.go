@@ -27,8 +27,10 @@ type fetch struct {
 	answered []protocol.ValidatorIndex
 	// completedTick is that of the first completion since asked was empty, or 0.
 	completedTick int
-	isVerifying   bool // in a job
-	isListed      bool // in Certifier.fetches
+	// answerTick is that of the first datagram of an answer since the latest request, or 0.
+	answerTick  int
+	isVerifying bool // in a job
+	isListed    bool // in Certifier.fetches
 }
 
 type askedAggregator struct {
@@ -59,6 +61,12 @@ func (f *fetch) countSigner(source *askedAggregator, position uint8) {
 			f.answered = append(f.answered, source.validator)
 		}
 	}
+}
+
+// hasLostAnswer reports whether answers have begun, and lack a threshold of members a whole round later.
+// An answer leaves in one burst, so the rest is lost or withheld.
+func (c *Certifier) hasLostAnswer(current *fetch) bool {
+	return current.answerTick > 0 && c.tickCount > current.answerTick && current.countOffered() < c.rule.Threshold
 }
 
 func (c *Certifier) listFetch(listed *fetch) {
@@ -136,6 +144,7 @@ func (c *Certifier) addAggregators(current *fetch) {
 func (c *Certifier) sendRequest(current *fetch, indexes []uint16) {
 	recipients := current.listAsked()
 	for chunk := range slices.Chunk(indexes, maxRequestIndexes) {
+		current.answerTick = 0
 		sent := request{indexes: chunk}
 		for offset := range current.statements {
 			statement := &current.statements[offset]

@@ -64,10 +64,26 @@ func (c *Certifier) updatePending(batch *batchState) (isSignable bool) {
 	return keptCount <= batchcert.MaxExcludedCount
 }
 
+// mayBeSignable probes a few entries of a batch that has too many pending ones, which saves most lookups before its decision.
+// The probes change with each tick, so a wrong result only delays a statement.
+func (c *Certifier) mayBeSignable(batch *batchState) bool {
+	const probeCount = 4
+	count := len(batch.pending)
+	if count <= batchcert.MaxExcludedCount {
+		return true
+	}
+	for probe := range probeCount {
+		if c.config.IsFinal(batch.Epoch, &batch.Payments[batch.pending[(c.tickCount+probe*count/probeCount)%count]]) {
+			return true
+		}
+	}
+	return false
+}
+
 // SignBatches sends a statement about each batch with new final entries. The caller has logged the decisions (R4).
 func (c *Certifier) SignBatches() {
 	c.unsigned = slices.DeleteFunc(c.unsigned, func(batch *batchState) bool {
-		if c.updatePending(batch) && len(batch.pending) < batch.signedCount {
+		if c.mayBeSignable(batch) && c.updatePending(batch) && len(batch.pending) < batch.signedCount {
 			batch.signedCount = len(batch.pending)
 			signature := batchcert.Signature{
 				Position: uint8(slices.Index(batch.lane.committee, c.config.Self)),

@@ -75,7 +75,7 @@ func (t *Ticket) Await(hasOutcome bool) (isExpected bool) {
 	case t.finalTick == 0:
 	case c.tickCount-t.finalTick >= timeoutRounds:
 		return false
-	case c.tickCount-t.finalTick >= retryRounds && !t.isRetried:
+	case !t.isRetried && (c.tickCount-t.finalTick >= retryRounds || c.tickCount > t.finalTick && c.hasLostAnswer(current)):
 		t.isRetried, current.isRetryDue = true, true
 	}
 	c.listFetch(current)
