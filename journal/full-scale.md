@@ -252,3 +252,5 @@ The first two networks began with a fifth lying (`mixed`) at 15,000 payments/s: 
 
 **Question.** Do 512 validators carry 15,000 checkouts/s with a fifth lying, once the costs of the last profiles are cut? And what takes the processor time of the slow machines, whose validators used no more than the others?
 One machine carries neither that many validators at that rate, nor has the tunnel. The script, which now also replaces keys and cuts the power of some machines, is first rehearsed on three machines.
+
+**Second question.** The first run did not congest, but no flooder held a lane. What do a flooder, new keys, worldwide delays and a ramp do at that size, and does the earlier build still collapse on the same machines?
