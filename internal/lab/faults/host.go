@@ -192,7 +192,12 @@ func (h *Host) TakeCheckpoints(ctx context.Context, plan *Plan) []history.Checkp
 
 // TakeObservation reads the remaining checkpoints, and returns them with the times to vote since the previous call.
 func (h *Host) TakeObservation(ctx context.Context, plan *Plan) Observation {
-	observation := Observation{Checkpoints: h.TakeCheckpoints(ctx, plan), Epochs: monitor.FetchEpochs(ctx, h.httpClient, h.ListHonestTargets(plan), plan.Start)}
+	// An erased validator replays earlier epochs, which would count as those of the run.
+	erased := plan.getState(ConvertSeconds(plan.RestartAt)).Erased
+	witnesses := slices.DeleteFunc(h.ListHonestTargets(plan), func(target monitor.Target) bool {
+		return slices.Contains(erased, protocol.ValidatorIndex(target.Index))
+	})
+	observation := Observation{Checkpoints: h.TakeCheckpoints(ctx, plan), Epochs: monitor.FetchEpochs(ctx, h.httpClient, witnesses, plan.Start)}
 	// A validator that votes by now is seen by the next probe.
 	time.AfterFunc(2*probeInterval, h.cancelProbes)
 	h.probes.Wait()

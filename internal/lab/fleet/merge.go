@@ -32,7 +32,16 @@ type Summary struct {
 	IsLinkEmulated     bool `json:"link_emulation"`
 	// Echo is nil if no probe ran.
 	Echo *EchoSummary `json:"echo,omitempty"`
+	// LoadHosts tells a slow load host from a slow network.
+	LoadHosts []LoadHostSummary `json:"load_hosts,omitempty"`
 	*bench.Summary
+}
+
+// LoadHostSummary describes the payments of one load host.
+type LoadHostSummary struct {
+	HostIndex  int            `json:"host_index"`
+	LatencyP99 history.Millis `json:"latency_p99_ms"`
+	LagP99     history.Millis `json:"lag_p99_ms"`
 }
 
 // FormatText returns the summary for a terminal.
@@ -41,6 +50,13 @@ func (s *Summary) FormatText() string {
 	if echo := s.Echo; echo != nil {
 		text += fmt.Sprintf("echo        p50 %d ms, p87 %d ms, p99 %d ms; slowest host p50 %d ms; clock offset p50 %.1f ms, p99 %.1f ms\n",
 			echo.P50Millis, echo.P87Millis, echo.P99Millis, echo.SlowestP50Millis, echo.OffsetP50Millis, echo.OffsetP99Millis)
+	}
+	var hosts []string
+	for _, host := range s.LoadHosts {
+		hosts = append(hosts, fmt.Sprintf("%d: %v / %v", host.HostIndex, host.LatencyP99, host.LagP99))
+	}
+	if len(hosts) > 1 {
+		text += "load hosts  p99 of latency / lag: " + strings.Join(hosts, ", ") + "\n"
 	}
 	return text + s.Summary.FormatText()
 }
@@ -184,6 +200,8 @@ func summarizePhase(records []*record, checkpoints []history.Checkpoint, lastNum
 		}
 		merged.Merge(&history.History{Start: merged.Start, Payments: payments})
 		summary.LoadHostCount++
+		statistics := (&history.History{Duration: merged.Duration, IsCheckout: merged.IsCheckout, Payments: payments}).ComputeStatistics()
+		summary.LoadHosts = append(summary.LoadHosts, LoadHostSummary{HostIndex: current.HostIndex, LatencyP99: statistics.Latency.P99, LagP99: current.Load.Report.Lag.P99})
 		terminalCount += current.Load.Workload.TerminalCount
 		reports = append(reports, current.Load.Report)
 		observation.Problems = append(observation.Problems, current.Load.Problems...)
