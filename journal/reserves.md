@@ -61,6 +61,10 @@ A capture has about 110 more bytes and one more signature, and takes 3 of a batc
 `go test ./client -run none -bench Tap -benchtime 1000x` gave a p50 of 1.3 to 1.6 ms and a maximum of 8.6 ms in three runs. On a machine with a load average of 190, the p99 was 10 to 12 ms, and one tap of 6,000 took 422 ms. A tap syncs the disk three times.
 The two commands took 43 ms in the median of 300 taps, with a genesis of 5 validators and logs of up to 100 fares. The TypeScript figure is from 1,000 taps in Node.js on the busy machine.
 
+That hid the size of the genesis. `reserve verify` parsed all validators, although it needs only the network ID, which it now reads alone. With 2,000 validators, three alternating means of 30 runs fell from 49, 45 and 42 ms to 20, 19 and 19 ms, at a load average of 30 to 100.
+What remains is the start of two processes, about 15 ms each, of which 10 ms initialize the packages of a validator. The p50 and p99 of a tap were 31 and 41 ms in 100 taps at a load average of 27, and 35 and 53 ms in 300 at 100, both with 5 validators.
+With 2,000, at a load average of 300, three runs of 200 had 45 to 47 ms and 71 to 411 ms. A gate should keep one process and use an SDK.
+
 The scenario `retail` passes with the seeds 1 and 2 at 10 validators, and with seed 3 at 5.
 
 ## Found while designing and in review
