@@ -16,8 +16,6 @@ const (
 	// has drained. Requests that are handled together need fewer system calls and find warm caches.
 	busySubmissionCount = 32
 	readInterval        = 5 * time.Millisecond
-	// A connection decodes one buffer of requests in each turn. One that rejects them decodes rejectingTurnBytes, which takes as long.
-	rejectingTurnBytes = 64 << 10
 	// An HTTP/2 connection whose input has had a backlog for maxLowPriorityBacklogTime passes no hedge until that has drained.
 	maxLowPriorityBacklogTime = 2 * readInterval
 )
@@ -30,11 +28,12 @@ type bufferedConnection struct {
 	input backlogReader
 	// reader reads from input.
 	reader *bufio.Reader
-	// turns is that of the Limiter. turnBytes were read since the last turn, for which the connection has waited turnWait, a time.Duration.
-	turns     *turnQueue
-	turnBytes int
-	turnWait  atomic.Int64
-	isHTTP2   atomic.Bool
+	// turns is that of the Limiter. The connection has waited turnWait, a time.Duration, for its latest turn.
+	turns *turnQueue
+	// A turn is one buffer of requests. While the connection rejects a backlog, it lasts until turnEnd instead.
+	turnEnd  time.Time
+	turnWait atomic.Int64
+	isHTTP2  atomic.Bool
 	// requestCount counts the running handlers.
 	requestCount atomic.Int64
 	memory       connectionMemory
@@ -90,10 +89,10 @@ func (c *bufferedConnection) Read(buffer []byte) (int, error) {
 		time.Sleep(readInterval - time.Since(c.input.drainedAt))
 	}
 	count, err := c.reader.Read(buffer)
-	c.turnBytes += count + c.reader.Buffered()
-	if isRejectingBacklog := c.input.getBacklogTime() > 0 && c.isOverrun(time.Now()); err == nil && (!isRejectingBacklog || c.turnBytes >= rejectingTurnBytes) {
-		c.turnBytes = 0
-		c.turnWait.Store(int64(c.turns.awaitTurn()))
+	if now := time.Now(); err == nil && (c.input.getBacklogTime() == 0 || !c.isOverrun(now) || !now.Before(c.turnEnd)) {
+		var waitTime time.Duration
+		waitTime, c.turnEnd = c.turns.awaitTurn()
+		c.turnWait.Store(int64(waitTime))
 	}
 	return count, err
 }

@@ -22,13 +22,16 @@ type turnQueue struct {
 func newTurnQueue() *turnQueue { return &turnQueue{holder: make(chan struct{}, 1)} }
 
 // awaitTurn returns after all earlier callers, and after the goroutines that were then ready to run.
-func (q *turnQueue) awaitTurn() (waitTime time.Duration) {
+// A turn that lasts until fairEnd takes as long as those goroutines have.
+func (q *turnQueue) awaitTurn() (waitTime time.Duration, fairEnd time.Time) {
 	arrivalClock := q.clock.Load()
 	q.holder <- struct{}{}
 	defer func() { <-q.holder }()
 	startTime := time.Now()
 	runtime.Gosched()
-	waitTime = time.Duration(q.clock.Add(int64(q.pauses.measureStep(startTime, time.Now()))) - arrivalClock)
+	now := time.Now()
+	stepTime := q.pauses.measureStep(startTime, now)
+	waitTime = time.Duration(q.clock.Add(int64(stepTime)) - arrivalClock)
 	q.latestWait.Store(int64(waitTime))
-	return waitTime
+	return waitTime, now.Add(stepTime)
 }

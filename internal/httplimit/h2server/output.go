@@ -82,7 +82,7 @@ func (c *connection) startFlush() {
 
 func (c *connection) flushOutput() {
 	for chunk := []byte(nil); ; {
-		if len(chunk) < chunkBytes {
+		if len(chunk) < chunkBytes && !c.hasFullChunk(len(chunk)) {
 			runtime.Gosched() // The handlers that are ready add their frames first.
 		}
 		if chunk = c.exchangeChunk(chunk); chunk == nil {
@@ -93,6 +93,13 @@ func (c *connection) flushOutput() {
 			return
 		}
 	}
+}
+
+// hasFullChunk reports whether a whole chunk follows the writtenBytes that are not released yet.
+func (c *connection) hasFullChunk(writtenBytes int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.output.queuedBytes-writtenBytes >= chunkBytes
 }
 
 // exchangeChunk takes the chunk that was written, or nil, and returns the next one.
