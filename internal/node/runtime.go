@@ -17,7 +17,7 @@ const (
 	maxGCPercent      = 800
 	// A busy validator has more to scan, and gets extraHeadroomFactor times that as well, up to maxExtraHeadroomBytes.
 	extraHeadroomFactor   = 3
-	maxExtraHeadroomBytes = 192 << 20
+	maxExtraHeadroomBytes = 128 << 20
 
 	// A resident heap of residentHeapBytes saves a tenth of the processor time at 15,000 payments/s, and the page faults of a surge.
 	// It is off by default up to maxSharedHostValidators, because such a network can share one machine. Its operators
