@@ -163,3 +163,34 @@ A block of 64 keys also shares one inversion. The least of 40 runs of `go test .
 
 With 40 million wallets on 8 idle cores with AVX2, `prepare` fell from 76.5, 68.8 and 67.5 s to 25.4, 25.4 and 26.2 s, in alternating runs. Nearly all of the rest is 31 point additions for each key.
 A table of 16-bit windows would halve them, but takes 168 MB; it was not tried.
+
+## Checkouts in a large network
+
+**Problem.** With 512 validators at 15,000 checkouts/s, 12 load hosts spent 2,400 to 3,200 us and 5.9 to 8 requests on a payment, and the worst one lagged by 1.3 s at the p99.
+
+**The lag was not processor time.** Each host used 2 of its 8 cores, and most lagged by under 30 ms. The logs of the single hosts showed the lag only in phases that raised the heap to a new peak.
+`PrepareHeap` had committed 256 MB, and the process used 1.1 GB. So the page faults that the section above calls a wrong guess were the likely cause here.
+
+| Way to keep the heap resident | Verdict |
+|---|---|
+| A ballast and a percentage, as before | The heap is four times the live part, so it grows with each congestion |
+| A large ballast and a small percentage | Not built. The ballast would count against `GOMEMLIMIT` |
+| `mlock` | Not built. The runtime maps a range anew if it cannot release it |
+| **No percentage, and a memory limit that is committed first** | Chosen. The limit rises only beyond twice the live heap |
+
+**Requests.** A checkout has four by design: the submission, one collecting wait and two reporting ones. Starting the reporting ones later would only help the lab, whose waits begin with the payment.
+A fifth was a bug of the Go SDK: the goroutine that had verified the payment sent its next request before the caller ended the wait. The rest is the start of new terminals, and hedges.
+
+One run each against 2,000 mock gateways with batch certificates, at 1,250 checkouts/s on a busy Xeon without AVX-512 (`-bench Generator/rate=1250 -checkout -mock-validators 2000`). The shares are from the two profiles.
+
+| | Before | After |
+|---|---|---|
+| CPU per checkout | 1,239 us | 951 us |
+| Requests | 5.52 | 4.42 |
+| Decoding a till's answers, now without `encoding/json` | 205 us | 26 us |
+| Garbage, now with pooled lists of signatures and response buffers | 320 kB | 160 kB |
+| Page faults during the load | About 290,000 for the whole process | 7,913 |
+
+The next run of 512 validators, with 10 load hosts, took 986 to 1,073 us and 4.2 to 4.3 requests. The worst host's lag was 4 to 81 ms at the p99. The validators had changed too, and congested less.
+
+A quarter of what remains is signatures, which the terminals of a process verify once. A cache of whole certificates would save a third of those, but would add a rule to R23.

@@ -28,3 +28,15 @@ The [benchmarks](../docs/reference/benchmarks.md#submissions) have the cost and 
 From 60,000/s, declines leave gaps, and each later request waits for its whole `wait_ms` before its own declined payments are retried. The hosts are then only 30 to 37% busy.
 
 **Not kept:** a response that no longer waits for payments behind a gap once a line has status 429. At 60,000/s, 18% still had no outcome, and the median call took its whole 8 s.
+
+## The TypeScript SDK
+
+`submitBatch` of 3,000 payments took 7.7, 7.8 and 5.4 s against a devnet on a busy machine, and 8.3 to 9.5 s of processor time. Each payment has about 30 nodes of Merkle paths, and WebCrypto hashes each on its thread pool.
+
+| Option | Verdict |
+|---|---|
+| Remember the inner nodes | Not built. It helps only batches |
+| `node:crypto` | Browsers lack it |
+| **SHA-256 in JavaScript for messages up to 1 KiB** | Chosen: 2.1, 1.8 and 1.7 s in alternating runs, and 2.5 to 2.9 s of processor time. The SDK has no dependencies, so it has its own 40 lines |
+
+The cache of verified signatures now covers batch certificates too. That was not measured.

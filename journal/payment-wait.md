@@ -160,3 +160,8 @@ With a fifth lying, 0.8% of new tills start with three faulty gateways, and took
 | **Five requests from the start, until the first proof** | Chosen. The last two only report, with the proof delays of their ranks. By calculation it leaves 0.03% |
 
 A till whose three gateways all fail after its first proof still waits 5 s once.
+
+## Cost in a large network
+
+Among 512 validators at 15,000 checkouts/s, matching payments with waits took 2.75% of a validator: half in cache misses of the index's buckets, and a third in the lookups of waits.
+A block of 64 payments now prefetches its buckets, and a table of counts by hash saves most lookups. With 100 open waits, the least of 12 runs of `BenchmarkSaleTable/payment` fell from 282, 278 and 282 ns to 211, 206 and 239 on a busy Xeon.
