@@ -118,7 +118,7 @@ func (s *Server) attestBySpendProof(ctx context.Context, submitted *lane.Payment
 		return
 	}
 	observation := gateway.Submission{Payment: submitted, Attestors: attestors, IsObservation: true, SpendProof: proof}
-	queued, _ := s.queueSubmission(observation, slot, spendProofTimeout) // Without capacity, the reply is pending.
+	queued, _ := s.queueSubmission(observation, slot, nil, spendProofTimeout) // Without capacity, the reply is pending.
 	if attested := s.awaitReply(ctx, queued); attested.Attestations != nil {
 		*reply = attested
 	}

@@ -21,6 +21,7 @@ type requestSubmission struct {
 	// slot is released by completeSubmission once the submission is queued, also if the client disconnects first.
 	slot   *httplimit.ClientReservation
 	queued queuedSubmission
+	batch  *batchWait
 	// signatureEnd is the end of its signatures among those of the request.
 	signatureEnd int
 
@@ -56,7 +57,9 @@ func (s *Server) submitAll(ctx context.Context, submissions ...*requestSubmissio
 		if submitted.failure == nil {
 			s.queueVerified(submitted, !slices.Contains(isValid[signatureStart:submitted.signatureEnd], false))
 		}
-		signatureStart = submitted.signatureEnd
+		if signatureStart = submitted.signatureEnd; submitted.failure != nil {
+			submitted.batch.recordFailure()
+		}
 	}
 	for _, submitted := range submissions {
 		if submitted.failure != nil {
@@ -87,7 +90,7 @@ func (s *Server) queueVerified(submitted *requestSubmission, isSigned bool) {
 	var isQueued bool
 	submitted.queued, isQueued = s.queueSubmission(gateway.Submission{
 		Payment: submitted.entry, Void: submitted.void, Attestors: submitted.attestors, CertificateClock: submitted.certificateClock, IsLowPriority: submitted.isLowPriority,
-	}, submitted.slot, s.limitWait(submitted.waitMillis))
+	}, submitted.slot, submitted.batch, s.limitWait(submitted.waitMillis))
 	if !isQueued {
 		submitted.failure = errOverloaded
 	}
@@ -101,11 +104,11 @@ type queuedSubmission struct {
 }
 
 // queueSubmission passes submission to the event loop, if that has capacity. In both cases completeSubmission releases slot.
-func (s *Server) queueSubmission(submission gateway.Submission, slot *httplimit.ClientReservation, wait time.Duration) (queued queuedSubmission, isQueued bool) {
+func (s *Server) queueSubmission(submission gateway.Submission, slot *httplimit.ClientReservation, batch *batchWait, wait time.Duration) (queued queuedSubmission, isQueued bool) {
 	now := time.Now()
-	submission.RequestID, queued.replies = s.submissions.addRequest(now, submission.Payment, slot)
-	submission.Deadline, submission.IsCancelled = now.Add(wait), new(atomic.Bool)
-	queued.deadline, queued.isCancelled = submission.Deadline.Add(replyTimeout), submission.IsCancelled
+	open := openSubmission{reply: make(chan gateway.Reply, 1), slot: slot, isCancelled: new(atomic.Bool), batch: batch}
+	submission.RequestID, submission.Deadline, submission.IsCancelled = s.submissions.addRequest(now, submission.Payment, open), now.Add(wait), open.isCancelled
+	queued = queuedSubmission{replies: open.reply, deadline: submission.Deadline.Add(replyTimeout), isCancelled: open.isCancelled}
 	if isQueued = s.config.Backend.Submit(submission); !isQueued {
 		s.completeSubmission(now, &gateway.Reply{RequestID: submission.RequestID}, false)
 	}

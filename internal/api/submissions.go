@@ -3,6 +3,7 @@ package api
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"voltra.dev/voltra/internal/finality"
@@ -40,8 +41,11 @@ func (p *openPayment) recordObstacles(reply *gateway.Reply) {
 // openSubmission is a submission that awaits its reply.
 type openSubmission struct {
 	payment *openPayment
-	reply   chan gateway.Reply           // capacity 1; nil for a follow-up
-	slot    *httplimit.ClientReservation // nil for a follow-up
+	// The following fields are nil for a follow-up.
+	reply       chan gateway.Reply // capacity 1
+	slot        *httplimit.ClientReservation
+	isCancelled *atomic.Bool
+	batch       *batchWait
 }
 
 // submissionTable holds the submissions that await a reply. The quota limits those of requests,
@@ -61,15 +65,14 @@ func newSubmissionTable(maxFollowUps int) *submissionTable {
 }
 
 // addRequest registers the submission of a request.
-func (t *submissionTable) addRequest(now time.Time, submitted *lane.Payment, slot *httplimit.ClientReservation) (requestID uint64, reply <-chan gateway.Reply) {
-	submission := openSubmission{reply: make(chan gateway.Reply, 1), slot: slot}
+func (t *submissionTable) addRequest(now time.Time, submitted *lane.Payment, submission openSubmission) (requestID uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if submission.payment = t.payments[submitted.ID]; submission.payment == nil {
 		submission.payment = &openPayment{payment: submitted, startTime: now}
 		t.payments[submitted.ID] = submission.payment
 	}
-	return t.addSubmission(submission), submission.reply
+	return t.addSubmission(submission)
 }
 
 func (t *submissionTable) addSubmission(submission openSubmission) uint64 {
@@ -127,7 +130,9 @@ func (t *submissionTable) recordInterim(reply *gateway.Reply) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if submission, isOpen := t.submissions[reply.RequestID]; isOpen {
-		submission.payment.recordObstacles(reply)
+		if submission.payment.recordObstacles(reply); reply.IsBehindGap {
+			submission.batch.recordGap(submission.isCancelled)
+		}
 	}
 }
 
@@ -223,6 +228,9 @@ func (s *Server) completeSubmission(now time.Time, reply *gateway.Reply, allowsF
 	}
 	if closed.followUp.Payment != nil && !s.config.Backend.Submit(closed.followUp) {
 		s.completeSubmission(now, &gateway.Reply{RequestID: closed.followUp.RequestID}, false)
+	}
+	if reply.Decline != "" {
+		closed.batch.recordFailure()
 	}
 	if closed.reply != nil {
 		closed.slot.ReleaseAmount()

@@ -62,7 +62,7 @@ func (s *Server) readBatch(request *http.Request) (submissions []*requestSubmiss
 	defer bodyPool.Put(buffer)
 	lines := bufio.NewScanner(http.MaxBytesReader(nil, request.Body, maxBatchBodyBytes))
 	lines.Buffer(buffer[:], len(buffer))
-	lineNumber := 1
+	lineNumber, batch := 1, new(batchWait)
 	for ; lines.Scan(); lineNumber++ {
 		line := bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), byteOrderMark))
 		switch {
@@ -73,7 +73,7 @@ func (s *Server) readBatch(request *http.Request) (submissions []*requestSubmiss
 		case len(submissions) > 0 && !s.ReservePayment(request.Context()):
 			return nil, errMemoryLimit
 		}
-		submitted := &requestSubmission{submitInput: parameters}
+		submitted := &requestSubmission{submitInput: parameters, batch: batch}
 		if err := submitted.decodeBody(line); err != nil {
 			return nil, newProblem(http.StatusBadRequest, "malformed_payment", "line %d: %v", lineNumber, err)
 		}

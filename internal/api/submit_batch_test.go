@@ -99,3 +99,20 @@ func TestInvalidBatchSubmitsNothing(t *testing.T) {
 		require.Zero(t, f.GetClientMemoryBytes())
 	}
 }
+
+func TestFailedLineEndsOnlyTheWaitsBehindAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(nil)
+		lines, _ := signLines(0, 1, 2, 3)
+		result := f.startRequest("POST", batchPath+"?wait_ms=3000", []byte(strings.Join(lines, "\n")))
+		gap := gateway.Reply{IsInterim: true, IsBehindGap: true}
+		earlyGap, contested := f.answerSubmission(gap), f.answerSubmission(gateway.Reply{IsInterim: true, IsContested: true})
+		require.False(t, earlyGap.IsCancelled.Load())
+		f.answerSubmission(gateway.Reply{Decline: gateway.DeclineOverloaded})
+		lateGap := f.answerSubmission(gap)
+		require.Equal(t, []bool{true, false, true}, []bool{earlyGap.IsCancelled.Load(), contested.IsCancelled.Load(), lateGap.IsCancelled.Load()})
+		f.AbandonSubmissions()
+		_, results := summarizeLines(t, (<-result).Body.Bytes())
+		require.Equal(t, []string{"pending", "pending", "overloaded", "pending"}, results)
+	})
+}
