@@ -21,6 +21,8 @@ const (
 	smallProofGroupSize, largeProofGroupSize = 64, maxResponseBytes / unthrottledBytes
 	maxConcurrentGroups                      = 32
 	typicalPaymentBytes                      = 512
+	// maxResumeDelay is the Retry-After of an overload that has lasted for a second.
+	maxResumeDelay = 500 * time.Millisecond
 )
 
 // problemPrefix follows the payment ID in a payment.BatchProblem.
@@ -76,15 +78,19 @@ func (c *Client) SubmitBatch(ctx context.Context, entries []BatchEntry) []BatchR
 
 // paymentGroup holds payments that share their requests and one failover.Attempt. A payment leaves
 // it for a submission of its own if it needs a void, a receipt or a check of its signature.
+//
+// A short overload rejects a few payments of almost every group. As failures, those answers would make the client hold back all retries,
+// for which other groups wait. So the first such answer of each gateway is a success, and the other payments get a new attempt.
 type paymentGroup struct {
-	// leader runs the attempt.
-	leader *submission
-	// ctx bounds the submissions that leave, and endAttempt ends that of leader.
+	// ctx bounds the submissions that leave, and endAttempt ends the attempts of the group.
 	ctx        context.Context
 	endAttempt context.CancelFunc
 	separated  sync.WaitGroup
-	// open holds the members without an outcome that have not left. client.mutex guards it.
-	open []*groupMember
+
+	// client.mutex guards the following fields. open holds the members without an outcome that have not left.
+	open            []*groupMember
+	partialGateways []int
+	resumeDelay     time.Duration
 }
 
 type groupMember struct {
@@ -99,13 +105,21 @@ func (c *Client) submitGroup(ctx context.Context, members []*groupMember) {
 	defer cancel()
 	attemptContext, endAttempt := context.WithCancel(ctx)
 	defer endAttempt()
-	group := &paymentGroup{leader: c.newSubmission(&members[0].signed), ctx: ctx, endAttempt: endAttempt, open: slices.Clone(members)}
-	group.leader.sale, group.leader.group = ExpectAnySale(), group
+	group := &paymentGroup{ctx: ctx, endAttempt: endAttempt, open: slices.Clone(members)}
 	startTime := time.Now()
 	for _, member := range members {
 		member.startTime = startTime
 	}
-	_, _ = group.leader.awaitOutcome(attemptContext) // Each member has its own result.
+	for {
+		leader := c.newSubmission(&members[0].signed)
+		leader.sale, leader.group = ExpectAnySale(), group
+		_, _ = leader.awaitOutcome(attemptContext) // Each member has its own result.
+		delay, isResumed := group.getResumeDelay(leader)
+		if !isResumed {
+			break
+		}
+		sleepFor(attemptContext, delay)
+	}
 	c.mutex.Lock()
 	for _, member := range group.open {
 		if member.isClosed = true; errors.Is(member.cause, errNoAnswer) && ctx.Err() != nil && !errors.Is(ctx.Err(), context.DeadlineExceeded) {
@@ -122,6 +136,13 @@ func (c *Client) submitGroup(ctx context.Context, members []*groupMember) {
 	group.separated.Wait()
 }
 
+// getResumeDelay reports whether the attempt of leader has succeeded for only some of the payments.
+func (g *paymentGroup) getResumeDelay(leader *submission) (delay time.Duration, isResumed bool) {
+	leader.client.mutex.Lock()
+	defer leader.client.mutex.Unlock()
+	return g.resumeDelay, len(g.open) > 0 && leader.attempt != nil && leader.attempt.GetVerdict() == failover.VerdictVerified
+}
+
 func (m *groupMember) finishCall(ctx context.Context, result Result, err error) BatchResult {
 	if err == nil {
 		err = m.client.checkRepeat(ctx, m.sale, &result)
@@ -129,9 +150,9 @@ func (m *groupMember) finishCall(ctx context.Context, result Result, err error) 
 	return BatchResult{result, err}
 }
 
-// runRequest sends the open payments to one gateway.
-func (g *paymentGroup) runRequest(ctx context.Context, request failover.Request) {
-	c := g.leader.client
+// runRequest sends the open payments to one gateway, for the attempt of leader.
+func (g *paymentGroup) runRequest(ctx context.Context, leader *submission, request failover.Request) {
+	c := leader.client
 	c.mutex.Lock()
 	members := slices.Clone(g.open)
 	c.mutex.Unlock()
@@ -158,7 +179,7 @@ func (g *paymentGroup) runRequest(ctx context.Context, request failover.Request)
 			replies[index] = member.classifyResponse(ctx, attestors, member.id, lines[index])
 		}
 	}
-	g.recordReplies(request, members, replies, err == nil)
+	g.recordReplies(leader, request, members, replies, err == nil)
 }
 
 func classifyProblem(line []byte) reply {
@@ -170,8 +191,8 @@ func classifyProblem(line []byte) reply {
 }
 
 // recordReplies passes the attempt the worst answer about a payment that is still open, or else about one that has left.
-func (g *paymentGroup) recordReplies(request failover.Request, members []*groupMember, replies []reply, hasLines bool) {
-	c := g.leader.client
+func (g *paymentGroup) recordReplies(leader *submission, request failover.Request, members []*groupMember, replies []reply, hasLines bool) {
+	c := leader.client
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now, answer := time.Now(), failover.Answer{Kind: failover.AnswerVerified}
@@ -194,9 +215,14 @@ func (g *paymentGroup) recordReplies(request failover.Request, members []*groupM
 			})
 		}
 	}
-	g.leader.attempt.HandleAnswer(now, request, answer)
+	isPartial := answer.IsOverloaded && slices.ContainsFunc(replies, func(result reply) bool { return result.answer.Kind == failover.AnswerVerified })
+	if isPartial && answer.RetryAfter <= maxResumeDelay && !slices.Contains(g.partialGateways, request.Gateway) {
+		g.partialGateways, g.resumeDelay = append(g.partialGateways, request.Gateway), answer.RetryAfter
+		answer = failover.Answer{Kind: failover.AnswerVerified}
+	}
+	leader.attempt.HandleAnswer(now, request, answer)
 	if g.open = slices.DeleteFunc(g.open, func(member *groupMember) bool { return member.isClosed }); len(g.open) == 0 {
 		g.endAttempt()
 	}
-	g.leader.wakeCaller()
+	leader.wakeCaller()
 }

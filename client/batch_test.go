@@ -104,3 +104,32 @@ func TestEachPaymentOfABatchHasItsOwnError(t *testing.T) {
 		require.ErrorAs(t, results[4].Err, new(*OutcomeUnknownError))
 	})
 }
+
+// serveFirstLine rejects all other payments of a batch as overloaded.
+func (f *fakeNetwork) serveFirstLine(writer http.ResponseWriter, request *http.Request) {
+	serve := f.serveHonestly
+	addBatchRoute(func(writer http.ResponseWriter, request *http.Request) {
+		serve(writer, request)
+		serve = func(writer http.ResponseWriter, _ *http.Request) {
+			writeJSON(writer, http.StatusTooManyRequests, payment.Problem{Code: codeOverloaded})
+		}
+	})(writer, request)
+}
+
+func TestPartlyRejectedGroupsAreResumedAtOnce(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		entries, startTime := f.signShuffledEntries(2), time.Now()
+		f.requireFinalResults(t, entries, f.newClient(t, f.serveFirstLine).SubmitBatch(t.Context(), entries))
+		require.Less(t, time.Since(startTime), pollInterval)
+	})
+}
+
+func TestGatewayThatAlwaysRejectsMostPaymentsLosesItsRank(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		entries := f.signShuffledEntries(smallProofGroupSize)
+		c := f.newClient(t, f.serveFirstLine, delayRequests(2*time.Second, addBatchRoute(f.serveHonestly)))
+		f.requireFinalResults(t, entries, c.SubmitBatch(t.Context(), entries))
+		require.Equal(t, []int{1}, c.terminal.GetBestGateways(1))
+		time.Sleep(3 * time.Second) // A hedge can still be on its way.
+	})
+}

@@ -43,7 +43,7 @@ func (s *submission) runRequest(request failover.Request, hasDeclined bool) {
 	var result reply
 	void := s.void
 	if s.group != nil {
-		s.group.runRequest(ctx, request)
+		s.group.runRequest(ctx, s, request)
 		return
 	} else if s.subject != "" {
 		result = s.observeOutcome(ctx, request)

@@ -1,6 +1,6 @@
 // Submits many payments in few requests. client/batch.go does the same.
 import { type Answer, Attempt } from "./attempt.js";
-import { BATCH_PATH, type JsonResponse, MAX_BATCH_LINES, checkTimeout } from "./http.js";
+import { BATCH_PATH, type JsonResponse, MAX_BATCH_LINES, checkTimeout, waitMillis } from "./http.js";
 import { type Sale, type SignedPayment, checkSale, computePaymentId, formatPayment } from "./payment.js";
 import { checkStart } from "./sale_start.js";
 import { MAX_SMALL_VALIDATOR_COUNT } from "./slow_link.js";
@@ -13,6 +13,8 @@ export type BatchOptions = Pick<SubmitOptions, "timeoutMillis" | "signal">;
 /** The longest proofs of this many payments of a large network fit one response. */
 const LARGE_PROOF_GROUP_SIZE = 16;
 const MAX_CONCURRENT_GROUPS = 32;
+/** The Retry-After of an overload that has lasted for a second. */
+const MAX_RESUME_DELAY_MILLIS = 500;
 const SEVERITIES = ["verified", "pending", "unavailable", "failed"];
 
 interface Member {
@@ -53,18 +55,25 @@ export async function submitBatch(context: SubmissionContext, entries: readonly 
 class PaymentGroup {
   readonly #completion = new AbortController();
   readonly #deadlineMillis: number;
+  /** These have verified some payments and rejected others for a short overload. Their first such answer is a success, and the others get a new Attempt. */
+  readonly #partialGateways = new Set<string>();
+  #resumeDelayMillis = 0;
 
   constructor(private readonly context: SubmissionContext, private readonly members: Member[], private readonly options: BatchOptions) {
     this.#deadlineMillis = performance.now() + (options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS);
   }
 
   async awaitResults(): Promise<PromiseSettledResult<Result>[]> {
-    const { context: { ranking }, members, options: { signal, timeoutMillis = DEFAULT_TIMEOUT_MILLIS } } = this;
+    const { context: { ranking }, members, options: { signal } } = this;
     const endAttempt = () => this.#completion.abort();
     signal?.addEventListener("abort", endAttempt);
     if (signal?.aborted) endAttempt();
     const { signed: { payer }, paymentId } = members[0]!;
-    const verdict = await new Attempt({ ranking, payer, paymentId, timeoutMillis, signal: this.#completion.signal, sendRequest: this.#sendRequest.bind(this) }).awaitVerdict();
+    const runAttempt = () => new Attempt({
+      ranking, payer, paymentId, timeoutMillis: this.#deadlineMillis - performance.now(), signal: this.#completion.signal, sendRequest: this.#sendRequest.bind(this),
+    }).awaitVerdict();
+    let verdict = await runAttempt();
+    for (; verdict.kind === "verified" && members.some(({ result }) => !result); verdict = await runAttempt()) await waitMillis(this.#resumeDelayMillis, this.#completion.signal);
     signal?.removeEventListener("abort", endAttempt);
     const detail = verdict.kind === "unknown" ? verdict.detail : "";
     return Promise.allSettled(members.map((member) => (member.result ??= member.submission.buildResult({ kind: "unknown", detail }))));
@@ -73,6 +82,7 @@ class PaymentGroup {
   async #sendRequest(gateway: string, waitMillis: number, signal: AbortSignal, restartTimeout: () => void, isLowPriority: boolean): Promise<Answer<unknown>> {
     const { link, attestors } = this.context;
     const open = this.members.filter(({ result }) => !result);
+    if (open.length === 0) return { kind: "verified", value: undefined }; // A request of an earlier Attempt has completed the group.
     const body = open.map(({ signed }) => `${formatPayment(signed)}\n`).join("");
     try {
       const response = await attestors.requestOutcomes(gateway, true, signal, (suffix) =>
@@ -89,11 +99,20 @@ class PaymentGroup {
         return answer;
       }));
       const worst = answers.reduce((first, second) => (SEVERITIES.indexOf(second.kind) > SEVERITIES.indexOf(first.kind) ? second : first));
-      if (worst.kind !== "verified" && this.members.every(({ result }) => result)) this.#completion.abort();
-      return worst;
+      const answer = this.#acceptPartial(gateway, worst, answers);
+      if (answer.kind !== "verified" && this.members.every(({ result }) => result)) this.#completion.abort();
+      return answer;
     } catch (error) {
       return classifyException(error);
     }
+  }
+
+  #acceptPartial(gateway: string, worst: Answer<unknown>, answers: Answer<unknown>[]): Answer<unknown> {
+    const verified = answers.find(({ kind }) => kind === "verified");
+    if (!verified || worst.kind === "verified" || !worst.isOverloaded || (worst.retryAfterMillis ?? 0) > MAX_RESUME_DELAY_MILLIS || this.#partialGateways.has(gateway)) return worst;
+    this.#partialGateways.add(gateway);
+    this.#resumeDelayMillis = worst.retryAfterMillis ?? 0;
+    return verified;
   }
 }
 

@@ -25,6 +25,7 @@ const behaviors = {
   invalidSignature: () => [400, { code: "invalid_signature" }],
   otherNetwork: (id) => (id ? behaviors.invalidSignature() : [200, {}]),
   busy: () => [429, { code: "overloaded" }],
+  firstLine: (id, attestors, { lineIndex }) => (lineIndex === 0 ? behaviors.honest(id, attestors) : behaviors.busy()),
   proxyError: () => [503, {}],
   garbage: () => [200, null],
 };
@@ -39,9 +40,9 @@ async function startClient(context, names, options = {}) {
     const attestors = [...Buffer.from(url.searchParams.get("attestors") ?? "", "base64url")].filter((_, index) => index % 2);
     if (url.pathname.endsWith("/batch")) {
       requests.push(`${name} batch`);
-      for (const line of body.trim().split("\n")) {
+      for (const [lineIndex, line] of body.trim().split("\n").entries()) {
         const id = await computePaymentId(network.id, parsePayment(line));
-        const [status, value] = await behaviors[name](id, attestors, { route, method: request.method });
+        const [status, value] = await behaviors[name](id, attestors, { route, method: request.method, lineIndex });
         response.write(`${JSON.stringify(status < 300 ? value : { payment_id: id, problem: { status, ...value } })}\n`);
       }
       return void response.end();
@@ -182,7 +183,7 @@ describe("submitBatch", { concurrency: true }, () => {
   const signEntries = (count) => Promise.all(Array.from({ length: count }, async (_, index) =>
     ({ signed: await payer.signPayment(network.id, { ...sale, sequence: BigInt((index * 37) % count), expiresAt: 4e9 }), sale })));
 
-  for (const [names, count] of [["honest", 70], ["stall forge decline garbage busy honest", 3]]) {
+  for (const [names, count] of [["honest", 70], ["firstLine", 3], ["firstLine honest", 64], ["stall forge decline garbage busy honest", 3]]) {
     test(`verifies each of ${count} shuffled payments through: ${names}`, async (context) => {
       const [{ client, requests }, entries] = [await startClient(context, names), await signEntries(count)];
       const results = await client.submitBatch(entries, options);

@@ -1,11 +1,12 @@
 import { Attempt } from "./attempt.js";
-import { BATCH_PATH, MAX_BATCH_LINES, checkTimeout } from "./http.js";
+import { BATCH_PATH, MAX_BATCH_LINES, checkTimeout, waitMillis } from "./http.js";
 import { checkSale, computePaymentId, formatPayment } from "./payment.js";
 import { checkStart } from "./sale_start.js";
 import { MAX_SMALL_VALIDATOR_COUNT } from "./slow_link.js";
 import { DEFAULT_TIMEOUT_MILLIS, Submission, classifyException, classifyStatus } from "./submission.js";
 const LARGE_PROOF_GROUP_SIZE = 16;
 const MAX_CONCURRENT_GROUPS = 32;
+const MAX_RESUME_DELAY_MILLIS = 500;
 const SEVERITIES = ["verified", "pending", "unavailable", "failed"];
 export async function submitBatch(context, entries, options) {
     checkTimeout(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS);
@@ -39,6 +40,8 @@ class PaymentGroup {
     options;
     #completion = new AbortController();
     #deadlineMillis;
+    #partialGateways = new Set();
+    #resumeDelayMillis = 0;
     constructor(context, members, options) {
         this.context = context;
         this.members = members;
@@ -46,13 +49,18 @@ class PaymentGroup {
         this.#deadlineMillis = performance.now() + (options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS);
     }
     async awaitResults() {
-        const { context: { ranking }, members, options: { signal, timeoutMillis = DEFAULT_TIMEOUT_MILLIS } } = this;
+        const { context: { ranking }, members, options: { signal } } = this;
         const endAttempt = () => this.#completion.abort();
         signal?.addEventListener("abort", endAttempt);
         if (signal?.aborted)
             endAttempt();
         const { signed: { payer }, paymentId } = members[0];
-        const verdict = await new Attempt({ ranking, payer, paymentId, timeoutMillis, signal: this.#completion.signal, sendRequest: this.#sendRequest.bind(this) }).awaitVerdict();
+        const runAttempt = () => new Attempt({
+            ranking, payer, paymentId, timeoutMillis: this.#deadlineMillis - performance.now(), signal: this.#completion.signal, sendRequest: this.#sendRequest.bind(this),
+        }).awaitVerdict();
+        let verdict = await runAttempt();
+        for (; verdict.kind === "verified" && members.some(({ result }) => !result); verdict = await runAttempt())
+            await waitMillis(this.#resumeDelayMillis, this.#completion.signal);
         signal?.removeEventListener("abort", endAttempt);
         const detail = verdict.kind === "unknown" ? verdict.detail : "";
         return Promise.allSettled(members.map((member) => (member.result ??= member.submission.buildResult({ kind: "unknown", detail }))));
@@ -60,6 +68,8 @@ class PaymentGroup {
     async #sendRequest(gateway, waitMillis, signal, restartTimeout, isLowPriority) {
         const { link, attestors } = this.context;
         const open = this.members.filter(({ result }) => !result);
+        if (open.length === 0)
+            return { kind: "verified", value: undefined };
         const body = open.map(({ signed }) => `${formatPayment(signed)}\n`).join("");
         try {
             const response = await attestors.requestOutcomes(gateway, true, signal, (suffix) => link.fetchJson(gateway, `${BATCH_PATH}?wait_ms=${waitMillis}${isLowPriority ? "&priority=low" : ""}${suffix}`, signal, body, restartTimeout));
@@ -79,13 +89,22 @@ class PaymentGroup {
                 return answer;
             }));
             const worst = answers.reduce((first, second) => (SEVERITIES.indexOf(second.kind) > SEVERITIES.indexOf(first.kind) ? second : first));
-            if (worst.kind !== "verified" && this.members.every(({ result }) => result))
+            const answer = this.#acceptPartial(gateway, worst, answers);
+            if (answer.kind !== "verified" && this.members.every(({ result }) => result))
                 this.#completion.abort();
-            return worst;
+            return answer;
         }
         catch (error) {
             return classifyException(error);
         }
+    }
+    #acceptPartial(gateway, worst, answers) {
+        const verified = answers.find(({ kind }) => kind === "verified");
+        if (!verified || worst.kind === "verified" || !worst.isOverloaded || (worst.retryAfterMillis ?? 0) > MAX_RESUME_DELAY_MILLIS || this.#partialGateways.has(gateway))
+            return worst;
+        this.#partialGateways.add(gateway);
+        this.#resumeDelayMillis = worst.retryAfterMillis ?? 0;
+        return verified;
     }
 }
 function classifyProblem({ problem, retry_after_ms: retryAfterMillis }) {
