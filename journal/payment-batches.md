@@ -27,7 +27,33 @@ The [benchmarks](../docs/reference/benchmarks.md#submissions) have the cost and 
 **A request is as slow as its slowest payment (KB940).** In `bench --batch 64`, a fifth of the payments come from frequent payers, so almost every request depends on one at another gateway.
 From 60,000/s, declines leave gaps, and each later request waits for its whole `wait_ms` before its own declined payments are retried. The hosts are then only 30 to 37% busy.
 
-**Not kept:** a response that no longer waits for payments behind a gap once a line has status 429. At 60,000/s, 18% still had no outcome, and the median call took its whole 8 s.
+A response that no longer waited for payments behind a gap once a line had status 429 was first dropped: at 60,000/s, 18% still had no outcome. That rate was beyond the capacity, so it hid the effect.
+
+## After a short overload
+
+A temporary patch made all gateways reject a share of the payments for 0.7 s. The command is `bench --validators 5 --wallets 200000 --rate 15000 --batch 64 --timeout 8s --warm-up 2s --seconds 8`, on 32 AMD EPYC cores with AVX2.
+
+There are two causes. The client learns of a rejected line only with the whole response, which waits for payments whose predecessors another request has lost in the same way.
+And the failover policy takes a response with one rejected line for a failed payment, and its late arrival for a full link, so it holds back the retries.
+
+Five networks ran at once, which saturated the machine. The cells have the p99 of two runs, in seconds:
+
+| Variant | 20% rejected | 90% rejected |
+|---|---|---|
+| Before | 8.0, 2.3 | 8.0, 7.4 |
+| The response ends the waits behind a gap once a line has failed | 4.9, 2.4 | 7.8, 8.0 |
+| That, and a response with half of its payments verified starts a new attempt for the others | 6.1, 2.1 | 6.4, 8.0 |
+| **That, with any payment verified** | 3.4, 1.3 | 3.0, 4.9 |
+| Single submissions | 0.6, 0.8 | 2.2, 2.7 |
+
+A faulty gateway could verify one payment at a time and keep its rank. So only its first such response in a group counts as a success, and only with a `Retry-After` of up to 500 ms. Three alternating runs of that version, two networks at once, p99 in ms:
+
+| | 20% rejected | 90% rejected |
+|---|---|---|
+| Before | 909, 895, 899 | 3,217, 3,246, 2,951 |
+| After | 1,067, 1,039, 1,045 | 1,169, 1,264, 1,224 |
+
+The mild overload takes 150 ms longer, probably because the retry now waits for `Retry-After` instead of using the budget. A lasting overload still blocks the calls: at 70,000/s the median call took its whole 8 s.
 
 ## The TypeScript SDK
 
