@@ -27,10 +27,28 @@ These are two runs of `bench --checkout --validator-cores 2 --wallets 500000 --t
 | 2,354; 1,100; 913; 2,497; 2,946; 2,947 | 1.9 s | 1.8 s |
 | 1,305; 1,780; 1,290; 753; 960; 2,421 | 3.3 s | 1.6 s |
 
+A later run on quiet cores with AVX2, after the generator's lag was fixed, had 2,833, 4,181, 4,387, 3,442, 3,487 and 1,809, with a ramp that passes 2 s near 3,200/s. Its p99 was under 2 s from 7 s after the end. The cause of the last window was not found.
+
+## Turns of a rejecting reader
+
+A reader that rejected a backlog took 64 KiB in each turn. At the target of 67 ms for a turn that is 1 MB/s, and `saturation-5` sends 2 MB/s to each validator, whose socket then held up to 1.2 MB.
+Such a turn now lasts as long as the reader has waited in the run queue, and the writer does not yield while it has a full chunk. The two were not measured singly.
+
+These are the surges of the scenarios without their audits, in alternating runs on 32 quiet cores with AVX2.
+
+| Scenario | p99 of status 429 before, ms | After | Final answers before | After |
+|---|---|---|---|---|
+| `saturation-5` | 654; 951 | 464; 526 | 138,117; 151,216 | 146,404; 145,850 |
+| `saturation-10` | 1,420 | 930 | 62,675 | 81,140 |
+
+**The recorder can fail these scenarios by itself (KB670).** In one run with the change on a busy machine, it left up to 3.6 MB unread in its sockets, and requests to one validator timed out for 5 s.
+Two scenarios at once on a new virtual machine, before the change, left over a third unanswered. With the load generator's client in the recorder, which opens more connections, the p99 was 784 and 1,132 ms before and 1,122 and 839 ms after, so the recorder was not changed.
+
 ## Memory
 
 The collector's extra headroom ignored open requests if one client may have all the capacity, and its percentage also applies to stacks. Both now count.
-In three alternating runs of `saturation-5`, the runtime held 394 to 417 MiB before and 318 to 370 MiB after, in the three cycles with the largest live heap. That is not the peak of resident memory, and the runs were stopped before their verdict, so KB960 stays open.
+In three alternating runs of `saturation-5`, the runtime held 394 to 417 MiB before and 318 to 370 MiB after, in the three cycles with the largest live heap. That is not the peak of resident memory.
+Whole runs then had 462 and 479 MiB in `saturation-5`, and 432 MiB in `sustained-processors`. The live heap is about 100 MiB of that, so the extra headroom is now at most 128 instead of 192 MiB. Six surges of `saturation-5` had 385 to 427 MiB, which closes KB960.
 
 ## Short stalls
 
