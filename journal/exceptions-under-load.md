@@ -91,7 +91,16 @@ The size of the copies was also an estimate, which left out the received chains 
 | Mean round, ms | 110 | 106 |
 | p50 / p99, ms | 1,221 / 1,570 | 1,233 / 1,536 |
 
-It matters once rounds take about 100 ms. With rounds of 80 ms, a shard leaves enough space.
+With seed 2, the extra datagrams fell from 862 to 569, and the p99 from 1,708 to 1,550 ms. **It gains nothing when three lanes are faulty,** because the others overflow anyway.
+Seed 3 has those, one with a flooder. These are its runs at 14,800, 14,900, 15,000 and 15,100 payments/s:
+
+| | Before | After |
+|---|---|---|
+| Extra datagrams/s | 1,002, 1,133, 1,008, 1,075 | 969, 1,158, 999, 916 |
+| p99, ms | 1,688, 1,761, 1,755, 1,825 | 1,625, 1,698, 1,915, 1,733 |
+| Without an outcome in 4 s, of about 61,000 | 60, 133, 0, 10 | 0, 74, 17, 2 |
+
+By calculation it also gains little with rounds of 80 ms, whose shards leave enough space. No real run has measured it by itself.
 
 ## A status in one datagram
 
@@ -103,6 +112,7 @@ Its largest status fell from 1,574 to 1,367 bytes, and the statuses' datagrams f
 
 ## Open
 
+- With three faulty lanes, the shards of the other five need a second datagram in most rounds.
 - Shards are twice the payments' bytes, because 13 of a lane's 24 members must suffice.
 - The simulator's costs for status bytes were measured before these changes.
-- A suspended entry is checked again in each of 16 rounds. That took 4.5% in the collapse of 2,000 validators.
+- A suspended entry is checked again in each of 16 rounds. That took about 4% in the collapse of 2,000 validators.
