@@ -116,3 +116,4 @@ Its largest status fell from 1,574 to 1,367 bytes, and the statuses' datagrams f
 - Shards are twice the payments' bytes, because 13 of a lane's 24 members must suffice.
 - The simulator's costs for status bytes were measured before these changes.
 - A suspended entry is checked again in each of 16 rounds. That took about 4% in the collapse of 2,000 validators.
+- Worldwide, a round takes two ticks, and batchers and relays wait for it. Sealing and relaying in each tick was not built. By calculation it saves 95 ms, for twice the batches and their certificates.
