@@ -37,6 +37,27 @@ So the loop has half of its work and the tail is shorter, but no processor time 
 
 **An aggregator verifies only the statements that it sends.** It had verified each later one by itself when a request followed it. The gain was not measured.
 
+## The tail of certificates
+
+With those changes and cheaper counting, 512 real validators no longer congested. But with liars, 5.6% of the waits for a proof took over 200 ms, nearly all of them 300 to 350 ms: a retry after three rounds. Without faults, 0.75% did.
+
+| Cause | Change |
+|---|---|
+| 2.7% of the lanes have at most one honest aggregator among four. A trace of the simulator had nearly all retries in two lanes, each with several faulty aggregators | At least six aggregators, which gives 0.16% |
+| An aggregator allowed a gateway 9 requests a second, and an average one needs about 6. The shared part was always used up. Inferred from the rates, and from a slow share that rose from 4.5 to 8.3% with a gateway's load | Twice the mean need, over 2 s. Faulty gateways of 2,000 can then take 3,200 answers a second instead of 2,800 |
+| A gateway waited three rounds, although an answer leaves in one burst | An incomplete answer is retried after one whole round |
+
+**Together they take a fifth from the p99.** They were not measured separately. Simulator, continental, 1,472-byte datagrams, no processor costs, seeds 1 to 3:
+`voltra-lab simulate --validators 512 --wallets 300000 --rate 12000 --checkout --faulty mixed --double-spend-percent 1 --seconds 2 --warm-up 5s --timeout 2s --convergence-timeout 3s`.
+
+| Build | p99 from the outcome to the proof, ms | p99 of payments, ms | Maximum, ms | Datagrams/s |
+|---|---|---|---|---|
+| 93be33e5 | 324, 332, 311 | 849, 868, 808 | 1,891, 1,710, 1,638 | 3,882, 3,717, 3,686 |
+| de33c6af | 71, 62, 64 | 674, 643, 644 | Over the timeout of 2 s, 1,356, 1,215 | 3,932, 3,816, 3,731 |
+
+Two smaller savings came from the same run's profiles, and their gains were not measured. A signer looked up 65 entries of each undecided batch twice a round, and now looks up 4; all its lookups had 1.9% of the processor time.
+The check for a suspend woke the runtime's monitor thread from the event loop, for 0.7%, and now uses a raw system call.
+
 ## Why checkpoints take 5 to 13 s
 
 A temporary trace gave each step's time in a congested simulation, whose checkpoints took up to 13 s too:
@@ -58,10 +79,11 @@ A shorter grace period would leave more payments to the checkpoint, each with it
 |---|---|
 | Each step of a view also gets the queue delay that a third of the sample states (commit "Extend the timeouts of a view by the queue delay of the sample") | Seeds 1 to 3 of that simulation had the same 4, 2 and 2 failed views. The longest intervals were 13.0, 5.8 and 5.7 s, against 12.7, 5.8 and 5.6 s |
 | One verification for several certificates | Not built. A signature takes 4.4 us in a group of 96 and 3.9 us in one of 200 with IFMA, and 9.7 and 8.0 us with AVX2 |
-| Asking one aggregator instead of two, or more aggregators | Not built. With 512 validators an aggregator sends up to 14,000 datagrams a second. *Wrong guess: that delays its host.* Those hosts had the same median time to an entry as the others, 641 against 653 ms, and the same rounds |
+| Asking one aggregator instead of two | Not built. With 512 validators, each of four aggregators sent up to 14,000 datagrams a second. *Wrong guess: that delays its host.* Those hosts had the same median time to an entry as the others, 641 against 653 ms, and the same rounds |
 
 ## What remains
 
-- **That aggregator needs 150 Mbit/s,** against about 50 by calculation with 2,000 validators, whose gateways wait in fewer batches.
-- **Attestations are a sixth of the datagrams with 512 validators and liars,** and 3% without. In a reduced simulation, most of those after the first two epochs were for contested payments.
+- **Such an aggregator needs 150 Mbit/s,** or two thirds of that on average with six, against about 50 by calculation with 2,000 validators, whose gateways wait in fewer batches.
+- **Attestations are 6% of the datagrams with 512 validators and liars,** and were a sixth in the congestion. In a reduced simulation, most of those after the first two epochs were for contested payments.
 - **The signatures of certificates** still take about 0.02 core with IFMA and 512 validators.
+- **A validator takes 0.34 core without faults and 0.40 with liars,** against a target of 0.25. In profiles with liars, the event loop has 38%, verifying batches 14%, applying checkpoints 11%, the transport 9%, HTTP 9% and the scheduler 6%.
