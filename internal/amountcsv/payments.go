@@ -22,15 +22,20 @@ const (
 	referenceDomain = "voltra/row/1"
 	// maxExactInteger is the highest number of which a spreadsheet keeps every digit.
 	maxExactInteger = 999_999_999_999_999
+	dateWords       = `(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|nov(ember)?|dec(ember)?|[ap]m)`
 )
 
 var (
 	// numberPattern matches what a spreadsheet can make of a number or a date.
 	numberPattern = regexp.MustCompile(`^\+?\d[\d.,/:'\x{a0}\x{202f}\x{2019} -]*([eE][+-]?\d{1,3})?$`)
-	uuidPattern   = regexp.MustCompile(`^\w{8}(-\w{4}){3}-\w{12}$`)
+	// convertedPattern matches text that a spreadsheet can take for a formula, a number, or an English date or time of day.
+	convertedPattern = regexp.MustCompile(`(?i)^[-+=]|^[($.][\d.,) -]*$|^[\d., ]+%$|^(\d[\d.,/: -]*` + dateWords + `[\d.,/: -]*|` + dateWords + `[.,/ -]*\d[\d.,/: -]*)( ?[ap]m)?$`)
+	uuidPattern      = regexp.MustCompile(`^\w{8}(-\w{4}){3}-\w{12}$`)
 	// textPattern admits only text that every encoding keeps.
 	textPattern = regexp.MustCompile(`^[ -~]{1,200}$`)
 )
+
+var errUnstableReference = errors.New(`a spreadsheet can change this value; use an integer of up to 15 digits or a UUID with hyphens, or start it with a word such as "ref"`)
 
 // ListedPayment is one row of a PaymentList. Its request has no expiry.
 type ListedPayment struct {
@@ -92,9 +97,11 @@ func parseReference(reader *csvfile.Reader) (reference payment.Reference, err er
 	case isNumber:
 		number, err := reader.ParseInteger(referenceColumn)
 		if err != nil || number > maxExactInteger {
-			return reference, reader.WrapError(referenceColumn, errors.New("a spreadsheet can change this value; use an integer of up to 15 digits or a UUID with hyphens, or start it with a letter"))
+			return reference, reader.WrapError(referenceColumn, errUnstableReference)
 		}
 		text = strconv.FormatUint(number, 10)
+	case convertedPattern.MatchString(text):
+		return reference, reader.WrapError(referenceColumn, errUnstableReference)
 	case !textPattern.MatchString(text):
 		return reference, reader.WrapError(referenceColumn, errors.New("expected 1 to 200 ASCII characters, with which a repeated command recognizes the row"))
 	}

@@ -47,6 +47,15 @@ func TestListThatCouldBeMisreadIsRejectedOrMarked(t *testing.T) {
 		_, err := readPayments("payee,amount,reference\n" + rows)
 		require.ErrorContains(t, err, expectedText, rows)
 	}
+	// A spreadsheet saves "January 2027" as "Jan-27", and that as "27-Jan".
+	for _, reference := range []string{"January 2027", "Jan-27", "27-Jan", "SEPT2", `"Mar 5, 2027"`, "2027-Dec-01", "9:30 AM", "-007", "(5)", "$5.0", "5.0%", "=A1", "+a", ".50"} {
+		_, err := readPayments("payee,amount,reference\n@,1," + reference)
+		require.ErrorContains(t, err, "can change this value", reference)
+	}
+	for _, reference := range []string{"Salary January 2027", "May", "Maya-27", "INV-27", "#123", "dec00000000000000000000000000001"} {
+		_, err := readPayments("payee,amount,reference\n@,1," + reference)
+		require.NoError(t, err, reference)
+	}
 	for _, content := range []string{"payee,amount,reference,unit\n@,1,a,cents", "In cents\npayee,amount,reference\n@,1,a", "payee,amount,reference\n@,000350,a"} {
 		list, err := readPayments(content)
 		require.NoError(t, err)
