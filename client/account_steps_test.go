@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/payment"
@@ -81,5 +82,87 @@ func TestReserveIsEndorsedAfterAnOutage(t *testing.T) {
 			_, err := f.newClient(t, latest.serveProofs(0)).EndorseReserve(t.Context(), payerKey, reserve)
 			require.NoError(t, err, "after a downtime of %v", downtime)
 		}
+	})
+}
+
+// serveByPayment serves the proofs of before until the wallet's first payment, and then those of after.
+func (f *fakeNetwork) serveByPayment(before, after http.HandlerFunc) http.HandlerFunc {
+	return routeRequests("/proof", func(writer http.ResponseWriter, request *http.Request) {
+		if f.getAccount().NextSequence == 0 {
+			before(writer, request)
+		} else {
+			after(writer, request)
+		}
+	}, f.serveHonestly)
+}
+
+// serveState proves state in checkpoint fakeEpoch.
+func (f *fakeNetwork) serveState(state *ledger.State) http.HandlerFunc {
+	snapshot := &fakeSnapshot{state: state.Clone(), header: *state.GetHeader()}
+	snapshot.header.Number = fakeEpoch
+	snapshot.certificate = f.buildCertificate(&snapshot.header, f.quorum)
+	return snapshot.serveProofs(0)
+}
+
+// Two files would sign the same voucher numbers. Only a liar answers, and it denies the reserve for as long as it can.
+func TestSecondFileOfAReserveSignsNothingAfterAFalseAbsence(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		reserve, deadline := payment.Reserve{Owner: payerKey.GetAddress(), Operator: shop, VoucherKey: payerKey.GetAddress()}, time.Now().Add(time.Hour)
+		state := ledger.NewState(f.genesis, requireValue(ledger.NewGenesisAccounts([]payment.Address{reserve.ComputeAddress()}, []uint64{2000})))
+		lock := payerKey.SignLock(f.GetID(), reserve, 1, uint64(deadline.Unix()), fakeEpoch)
+		state.Commit(state.Prepare(ledger.Input{TimeMillis: uint64(time.Now().UnixMilli()), Eligible: []*lane.Payment{new(lane.NewPayment(f.GetID(), &lock))}}))
+		locked := f.serveState(state)
+		wallet := f.openWallet(t, getWalletPath(t), f.serveByPayment(routeRequests("/v1/accounts/", f.serveAbsence(locked), locked), locked))
+		file := ReserveFile{Path: filepath.Join(t.TempDir(), "reserve"), Key: payerKey}
+		for range 2 {
+			_, err := file.Open(limitTime(t, time.Minute), wallet, shop, 2000, deadline)
+			require.ErrorIs(t, err, ErrReserveLocked)
+		}
+		require.ErrorContains(t, file.AddEndorsement(payerKey.SignEndorsement(f.GetID(), reserve, 2000, uint64(deadline.Unix()))), "has the deadline")
+	})
+}
+
+// Another process or a thief names another recovery account just before the call's record, which is final too.
+func TestSetRecoveryAccountSucceedsOnlyIfItsRecordCounts(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1301", "the recovery account cannot replace the key") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		account := payerKey.GetAddress()
+		state := ledger.NewState(f.genesis, requireValue(ledger.NewGenesisAccounts([]payment.Address{account, shop}, []uint64{2000, 2000})))
+		payRecord := func(payer payment.Address, sequence uint64, recordType payment.KeyRecordType, key payment.Address) *lane.Payment {
+			fields := payment.Payment{Payer: payer, Sequence: sequence, Payee: payment.ComputeKeyRecord(recordType, account, 0, key), Amount: 1000}
+			return new(lane.NewPayment(f.GetID(), &payment.Signed{Payment: fields}))
+		}
+		applyPayments := func(eligible ...*lane.Payment) http.HandlerFunc {
+			state.Commit(state.Prepare(ledger.Input{TimeMillis: uint64(time.Now().UnixMilli()), TimeFloorMillis: uint64(time.Now().UnixMilli()), UpgradesHeader: true, Eligible: eligible}))
+			return f.serveState(state)
+		}
+		applyPayments()
+		before := applyPayments()
+		after := applyPayments(payRecord(account, 0, payment.RecordFirstRecovery, riderReserve.ComputeAddress()), payRecord(account, 1, payment.RecordFirstRecovery, shop))
+		_, err := f.openWallet(t, getWalletPath(t), f.serveByPayment(before, after)).SetRecoveryAccount(limitTime(t, time.Minute), account, shop)
+		canReplaceKey := state.CanCreateKeyRecord(payRecord(shop, 0, payment.RecordSigner, shop), state.GetHeader().AccountCount)
+		require.True(t, err != nil || canReplaceKey, "the call has succeeded, but the recovery account cannot replace the key")
+	})
+}
+
+// The first deposit never reaches the ledger, and the call is repeated after the retention of the validators.
+func TestReserveIsOpenedAfterAForgottenDeposit(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1302", "the repeated call has paid no deposit") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		path, file := getWalletPath(t), ReserveFile{Path: filepath.Join(t.TempDir(), "reserve"), Key: payerKey}
+		wallet := f.openWallet(t, path, f.serveQueriesOnly(serveNothing))
+		_, _ = file.Open(limitTime(t, time.Minute), wallet, shop, 2000, time.Now().Add(720*time.Hour))
+		pending := wallet.ListPending()
+		require.Len(t, pending, 1)
+		require.NoError(t, wallet.Close())
+		time.Sleep(time.Hour)
+		wallet = f.openWallet(t, path, serveForgotten(f.GetID(), &pending[0], f.serveHonestly))
+		require.NoError(t, wallet.Discard(t.Context(), pending[0].ComputeID(f.GetID())))
+		_, _ = file.Open(limitTime(t, time.Minute), wallet, shop, 2000, time.Now().Add(720*time.Hour))
+		require.EqualValues(t, 2000, genesis.TestWalletBalance-f.getAccount().Balance, "the repeated call has paid no deposit")
 	})
 }

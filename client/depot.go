@@ -148,7 +148,7 @@ func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []F
 	return captures, nil
 }
 
-// captureVoucher signs a further capture only after the verified end of the previous one.
+// captureVoucher signs a further capture only after the verified end of the previous one: its outcome, or the checkpoint of its last epoch.
 func (d *depot) captureVoucher(ctx context.Context, fare *Fare, capture *Capture) (err error) {
 	voucher := &fare.Voucher.Voucher
 	record, isRecorded := d.records[*voucher]
@@ -158,8 +158,9 @@ func (d *depot) captureVoucher(ctx context.Context, fare *Fare, capture *Capture
 	}
 	var refusal error
 	defer func() { err = errors.Join(err, refusal) }()
-	for ; ctx.Err() == nil; isRecorded = true {
-		if isRecorded && record.Status != payment.StatusPending {
+	for isResumed := isRecorded && record.Status == payment.StatusPending; ctx.Err() == nil; isRecorded, isResumed = true, false {
+		timeout := d.client.config.Timeout
+		if isRecorded && !isResumed {
 			if err := d.explainRefusal(ctx, fare, capture, record.Epoch); capture.Status != CaptureUnknown {
 				refusal = nil
 				return err
@@ -167,13 +168,17 @@ func (d *depot) captureVoucher(ctx context.Context, fare *Fare, capture *Capture
 				return err
 			}
 		}
-		if !isRecorded || record.Status != payment.StatusPending {
+		if !isResumed {
 			if record, err = d.signCapture(ctx, fare); err != nil {
 				return err
 			}
+			timeout = payment.MaxRangedLifetime // A declined capture is refused only after its last epoch.
 		}
-		result, err := d.submitCapture(ctx, &record.Payment)
-		if result.Evidence == "" {
+		result, err := d.submitCapture(ctx, &record.Payment, timeout)
+		if result.Evidence == "" && isResumed { // The validators can have forgotten its outcome, but its register never does.
+			record.Epoch, refusal = record.Payment.LastEpoch, err
+			continue
+		} else if result.Evidence == "" {
 			return err
 		}
 		// A duplicate has moved no money: another voucher of the reserve has the same reference.
@@ -218,9 +223,8 @@ func (d *depot) getFinalCapture(voucher *payment.Voucher) (signed payment.Signed
 	return signed, isCaptured
 }
 
-// submitCapture waits for the last epoch of a declined capture, whatever Config.Timeout is.
-func (d *depot) submitCapture(ctx context.Context, signed *payment.Signed) (Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, payment.MaxRangedLifetime)
+func (d *depot) submitCapture(ctx context.Context, signed *payment.Signed, timeout time.Duration) (Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return d.client.Submit(ctx, signed, ExpectAnySale())
 }

@@ -9,7 +9,7 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// explainRefusal sets the result of a voucher whose capture is refused, unless proven accounts allow another capture.
+// explainRefusal sets the result of a voucher whose capture cannot apply after minCheckpoint, unless proven accounts allow another capture.
 // The register is read after the balance, so it reflects every capture that has lowered that balance.
 func (d *depot) explainRefusal(ctx context.Context, fare *Fare, capture *Capture, minCheckpoint uint64) error {
 	voucher := &fare.Voucher.Voucher
@@ -67,7 +67,7 @@ func (d *depot) recoverCapture(ctx context.Context, fare *Fare, capture *Capture
 		return claim, err
 	}))
 	if err != nil {
-		capture.Detail = "this journal has no capture of its number, and no gateway proves one; use the journal that has it, or add an archive as a gateway"
+		capture.Detail = "this journal has no final capture of its number, and no gateway proves one; use the journal that has it, or add an archive as a gateway"
 		return nil
 	}
 	return d.recordOutcome(&journalRecord{Status: payment.StatusFinal, Payment: signCapture(found), Type: fare.Type, TapID: fare.TapID})

@@ -1,7 +1,10 @@
 package client
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -88,6 +91,49 @@ func (f *fakeNetwork) serveAbsence(gateway http.HandlerFunc) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		request = request.Clone(request.Context())
 		request.URL.Path = "/v1/accounts/" + shop.String() + "/proof"
+		gateway(writer, request)
+	}
+}
+
+// A crash or an outage has left a capture pending, and the call is repeated after the retention of the validators.
+func TestDepotResolvesAForgottenCaptureByItsRegister(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		for name, test := range map[string]struct {
+			isApplied bool
+			lastEpoch uint64
+			expected  CaptureStatus
+		}{
+			"it has not applied":              {false, fakeEpoch, CaptureFinal},
+			"it has applied":                  {true, fakeEpoch, CaptureUnattributed},
+			"its last epoch is not certified": {false, fakeEpoch + 1, CaptureUnknown},
+		} {
+			fare, config := f.signFare(0, 200, time.Hour), DepotConfig{Key: transportKey, JournalPath: filepath.Join(t.TempDir(), "journal")}
+			pending := transportKey.SignCapture(f.GetID(), &fare.Voucher.Voucher, fare.Amount, test.lastEpoch)
+			journal, _, err := openLineFile[journalRecord](config.JournalPath)
+			require.NoError(t, errors.Join(err, journal.appendValue(journalRecord{Payment: pending, Type: fare.Type}), journal.closeFile()))
+			gateway, initialCount := f.serveReserve(), f.getAccount().NextSequence
+			if test.isApplied {
+				gateway = f.serveReserve(fare.Voucher.Voucher)
+			}
+			gateway = serveForgotten(f.GetID(), &pending, gateway)
+			captures := requireValue(f.newClient(t, gateway, gateway, gateway).CaptureFares(limitTime(t, time.Minute), config, []Fare{fare}))
+			require.Equal(t, test.expected, captures[0].Status, "%s: %s", name, captures[0].Detail)
+			require.Equal(t, test.expected == CaptureFinal, f.getAccount().NextSequence > initialCount, name)
+		}
+	})
+}
+
+// serveForgotten is gateway, except that it no longer knows the outcome of forgotten.
+func serveForgotten(network payment.NetworkID, forgotten *payment.Signed, gateway http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			signed, _ := readPayment(request)
+			if signed.Payment == forgotten.Payment {
+				writeJSON(writer, http.StatusAccepted, payment.Response{PaymentID: signed.ComputeID(network), IsForgotten: true})
+				return
+			}
+			request.Body = io.NopCloser(bytes.NewReader(signed.AppendJSON(nil)))
+		}
 		gateway(writer, request)
 	}
 }

@@ -51,6 +51,8 @@ type reserveState struct {
 	Balance     uint64               `json:"balance,string"`
 	Deadline    uint64               `json:"deadline"`
 	Endorsement *payment.Endorsement `json:"endorsement,omitempty"`
+	// IsUnclaimed means that no proof has shown yet that no other file signs for the reserve. Deadline stays 0 until then, so this one signs nothing.
+	IsUnclaimed bool `json:"unclaimed,omitempty"`
 	// DepositReference is that of the next deposit, or of one that Balance can lack.
 	DepositReference payment.Reference `json:"deposit_reference"`
 	// Vouchers holds those that can still lower Balance.
@@ -155,7 +157,10 @@ func (f ReserveFile) Open(ctx context.Context, wallet *Wallet, operator payment.
 	if err := f.createFile(ctx, c, reserve); err != nil {
 		return ReserveStatus{}, err
 	}
-	state, err := f.depositAmount(ctx, wallet, amount)
+	state, hasDeposit, err := f.depositAmount(ctx, wallet, amount)
+	if err == nil && state.IsUnclaimed {
+		state, err = f.claimReserve(ctx, c, state, hasDeposit)
+	}
 	if err == nil && int64(state.Deadline) < deadline.Unix() {
 		state, err = f.extendLock(ctx, c, reserve, uint64(deadline.Unix()))
 	}
@@ -166,14 +171,14 @@ func (f ReserveFile) Open(ctx context.Context, wallet *Wallet, operator payment.
 }
 
 // depositAmount keeps the reference of a deposit until the file's balance holds it, so the wallet pays it once however often it is repeated.
-func (f ReserveFile) depositAmount(ctx context.Context, wallet *Wallet, amount uint64) (*reserveState, error) {
+func (f ReserveFile) depositAmount(ctx context.Context, wallet *Wallet, amount uint64) (state *reserveState, hasDeposit bool, err error) {
 	c := wallet.config.Client
-	state, err := f.refreshState(ctx, c, 0)
-	for isPaid := false; err == nil && !isPaid && state.getStatus().Available < amount; {
+	state, err = f.refreshState(ctx, c, 0)
+	for isPaid := false; err == nil && !isPaid && state.getStatus().Available < amount; hasDeposit = true {
 		status, reference := state.getStatus(), state.DepositReference
 		signed, result, sendError := wallet.sendTransfer(ctx, status.Address, amount-status.Available, reference)
 		if sendError != nil {
-			return nil, sendError
+			return nil, false, sendError
 		}
 		if _, err = f.refreshState(ctx, c, result.Epoch); err == nil {
 			state, err = f.editState(func(state *reserveState) error {
@@ -185,7 +190,7 @@ func (f ReserveFile) depositAmount(ctx context.Context, wallet *Wallet, amount u
 		}
 		isPaid = !result.IsRepeat && signed.Amount >= amount-status.Available // Otherwise it is the deposit of an earlier call.
 	}
-	return state, err
+	return state, hasDeposit, err
 }
 
 func (f ReserveFile) extendLock(ctx context.Context, c *Client, reserve payment.Reserve, deadline uint64) (*reserveState, error) {
@@ -206,7 +211,31 @@ func (f ReserveFile) extendLock(ctx context.Context, c *Client, reserve payment.
 	})
 }
 
-// createFile accepts an existing file of the same reserve. A new one does not know the numbers of unexpired vouchers, so there must be none.
+// readUnusedReserve fails if the reserve can have unexpired vouchers, whose numbers a new file does not know. An absent reserve passes, without a proof.
+func (c *Client) readUnusedReserve(ctx context.Context, reserve payment.Reserve, minCheckpoint uint64) (ReserveAccount, error) {
+	account, err := c.GetReserve(ctx, reserve, minCheckpoint)
+	if err == nil && account.NextSequence > 0 && (account.Deadline == 0 || !account.hasCurrentCheckpoint) { // An absent register has no proof.
+		err = fmt.Errorf("%w: the reserve has been used, and no gateway proves its present deadline", ErrUnproven)
+	} else if err == nil && account.Deadline > uint64(time.Now().Unix()) {
+		err = fmt.Errorf("%w: another reserve file signs its vouchers until %s; use that file", ErrReserveLocked, payment.FormatTime(account.Deadline))
+	}
+	return account, err
+}
+
+// claimReserve precedes the first lock of a file. It needs a checkpoint that is current, or that holds a deposit of this file, as that of state does if hasDeposit.
+func (f ReserveFile) claimReserve(ctx context.Context, c *Client, state *reserveState, hasDeposit bool) (*reserveState, error) {
+	if account, err := c.readUnusedReserve(ctx, state.Reserve, state.Checkpoint.Number); err != nil {
+		return nil, err
+	} else if !account.IsVerified || !hasDeposit && !account.hasCurrentCheckpoint {
+		return nil, fmt.Errorf("%w: no gateway proves the reserve in a recent checkpoint%s", ErrUnproven, c.checks.describeClock())
+	}
+	return f.editState(func(state *reserveState) error {
+		state.IsUnclaimed = false
+		return nil
+	})
+}
+
+// createFile accepts an existing file of the same reserve.
 func (f ReserveFile) createFile(ctx context.Context, c *Client, reserve payment.Reserve) error {
 	network := c.config.Network.GetID()
 	if state, err := f.loadState(); err == nil && (state.Reserve != reserve || state.Network != network) {
@@ -215,18 +244,11 @@ func (f ReserveFile) createFile(ctx context.Context, c *Client, reserve payment.
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	account, err := c.GetReserve(ctx, reserve, 0)
-	if err != nil {
+	if _, err := c.readUnusedReserve(ctx, reserve, 0); err != nil {
 		return err
 	}
-	if account.NextSequence > 0 && (account.Deadline == 0 || !account.hasCurrentCheckpoint) { // An absent register has no proof.
-		return fmt.Errorf("%w: the reserve has been used, and no gateway proves its present deadline", ErrUnproven)
-	}
-	if account.Deadline > uint64(time.Now().Unix()) {
-		return fmt.Errorf("%w: another reserve file signs its vouchers until %s; use that file", ErrReserveLocked, payment.FormatTime(account.Deadline))
-	}
 	reference, _ := NewReference()
-	encoded, _ := json.Marshal(reserveState{Format: reserveFileFormat, Network: network, Reserve: reserve, DepositReference: reference}) // No field of it can fail to encode.
+	encoded, _ := json.Marshal(reserveState{Format: reserveFileFormat, Network: network, Reserve: reserve, IsUnclaimed: true, DepositReference: reference}) // No field of it can fail to encode.
 	return atomicfile.Create(f.Path, 0o600, encoded)
 }
 
@@ -261,7 +283,9 @@ func (f ReserveFile) refreshState(ctx context.Context, c *Client, depositEpoch u
 	}
 	return f.editState(func(state *reserveState) error {
 		if account.IsVerified && account.Checkpoint.Number >= state.Checkpoint.Number {
-			state.Checkpoint, state.Balance, state.Deadline = account.Checkpoint, account.Balance, max(state.Deadline, registers[payment.DeadlineRegister])
+			if state.Checkpoint, state.Balance = account.Checkpoint, account.Balance; !state.IsUnclaimed {
+				state.Deadline = max(state.Deadline, registers[payment.DeadlineRegister])
+			}
 			state.Vouchers = slices.DeleteFunc(state.Vouchers, func(record voucherRecord) bool {
 				voucher := payment.Voucher{Number: record.Number, ExpiresAt: record.ExpiresAt}
 				return state.hasPassed(record.ExpiresAt) || !voucher.IsCapturable(registers[record.Number/payment.VouchersPerRegister])

@@ -2,6 +2,7 @@
 import { createHash, generateKeyPairSync, sign } from "node:crypto";
 import { once } from "node:events";
 import { createServer } from "node:http";
+import { decodeAddress } from "../dist/address.js";
 import { Key, Network } from "../dist/index.js";
 
 const keyPairs = Array.from({ length: 10 }, () => generateKeyPairSync("ed25519"));
@@ -40,6 +41,26 @@ export function certifyHeader({ template = Buffer.alloc(181, 1).toString("base64
   const signatures = keyPairs.slice(0, signerCount).map(({ privateKey }) => sign(null, digest, privateKey));
   const certificate = Buffer.concat([Buffer.of(1, epoch, 0), root, proposalHash, Buffer.of(1, 2 ** signerCount - 1), ...signatures]);
   return { header: header.toString("base64"), certificate: certificate.toString("base64") };
+}
+
+/** Returns the 11 pages that lead from content, as the first leaf page of a tree, to its root. */
+function buildPath(content) {
+  const pages = [Buffer.concat([content], 256)];
+  while (pages.length < 11) pages.push(Buffer.concat([computeHash(pages.at(-1))], 256));
+  return { pages, root: computeHash(pages.at(-1)) };
+}
+
+/** Returns a gateway that proves a current checkpoint 7 with up to 8 accounts, each as [address, balance, nextSequence]. */
+export function proveAccounts(accounts) {
+  const [values, keys] = [Buffer.from(BigUint64Array.from(accounts.flatMap(([, ...fields]) => fields)).buffer), Buffer.concat(accounts.map(([address]) => decodeAddress(address)))].map(buildPath);
+  const [openingCount, otherKeysRoot, template] = [Buffer.of(0, 0, 0, 8), Buffer.alloc(32), Buffer.alloc(181, 1)];
+  computeHash(Buffer.from("voltra/accounts/1"), openingCount, values.root, keys.root, otherKeysRoot).copy(template, 33);
+  template.writeBigUInt64BE(BigInt(Date.now()), 145);
+  const certified = certifyHeader({ template: template.toString("base64"), timeMillis: Date.now() });
+  return ({ pathname }) => {
+    const index = accounts.findIndex(([address]) => pathname.includes(`/accounts/${address}/`));
+    return index < 0 ? certified : { ...certified, proof: Buffer.concat([Buffer.of(1, 0, 0, 0, index), openingCount, otherKeysRoot, ...values.pages, ...keys.pages]).toString("base64") };
+  };
 }
 
 /** Returns the receipt of a ranged payment that is alone in its checkpoint. */

@@ -1,13 +1,15 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
+import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import * as voltra from "../dist/index.js";
 import { KEY_RECORD_TYPES, computeKeyRecord } from "../dist/key_records.js";
-import { hasValidSignature } from "../dist/payment.js";
+import { computePaymentId, hasValidSignature } from "../dist/payment.js";
 import { classifyRefusal } from "../dist/reserve/fares.js";
 import { DEADLINE_REGISTER, computeRegisterAddress, getVoucher, signCapture, signLock, signRelease } from "../dist/reserve/payments.js";
 import { createState, takeNumber } from "../dist/reserve/state.js";
-import { network, startGateways } from "./fixture.js";
+import { computeReserveAddress } from "../dist/voucher.js";
+import { attestOutcome, network, proveAccounts, startGateways } from "./fixture.js";
 import { createStorage } from "./memory_storage.js";
 
 const readVectors = (name) => JSON.parse(readFileSync(new URL(`../../../testdata/${name}_vectors.json`, import.meta.url), "utf8"));
@@ -87,4 +89,33 @@ test("a register is reused only after its vouchers have expired", () => {
   const state = createState(network.id, reserve);
   const takeAt = (cutoffSeconds, expiresAt) => ((state.checkpoint.cutoff = new Date(cutoffSeconds * 1000).toISOString()), takeNumber(state, expiresAt));
   assert.deepEqual([takeAt(0, 1000), takeAt(1060, 2000), takeAt(1061, 3000), takeAt(1061, 2000)], [0, 32, 0, 33]);
+});
+
+test("the register resolves a pending capture whose outcome the validators have forgotten", async (context) => {
+  const voucher = await voltra.signVoucher(network.id, owner, await voltra.signEndorsement(network.id, operator, reserve, 1000n, deadline), { ...createRequest(200n), number: 0 });
+  const [address, pending] = [await computeReserveAddress(reserve), await signCapture(network.id, operator, voltra.parseVoucher(voucher), 200n, 7)];
+  const captureFare = async (register) => {
+    const [serveProof, finalIds] = [proveAccounts([[address, 300n, 0n], [await computeRegisterAddress(address, 0), 0n, register]]), new Set()];
+    const gateways = await startGateways(context, [async (url, request) => {
+      if (request.method === "GET") return serveProof(url);
+      const signed = voltra.parsePayment(JSON.stringify(await json(request)));
+      const id = await computePaymentId(network.id, signed);
+      return signed.ranged.lastEpoch === 7 ? [202, { payment_id: id, status: "pending", forgotten: true }] : (finalIds.add(id), attestOutcome(id, "final", [...Array(10).keys()]));
+    }]);
+    const journal = createStorage([JSON.stringify({ status: "pending", payment: JSON.parse(voltra.formatPayment(pending)), type: "single" })]);
+    const [{ status }] = await new voltra.Client({ network, gateways }).captureFares([{ type: "single", amount: "200", voucher }], { key: operator, journal, timeoutMillis: 60_000 });
+    return [status, finalIds.size];
+  };
+  assert.deepEqual(await Promise.all([0n, (BigInt(deadline) << 32n) | 1n].map(captureFare)), [["captured", 1], ["unattributed", 0]]);
+});
+
+test("a second storage of a reserve signs nothing after a gateway has denied the reserve", async (context) => {
+  const address = await computeReserveAddress(reserve);
+  const accounts = [[address, 2000n, 1n], [await computeRegisterAddress(address, DEADLINE_REGISTER), 0n, BigInt(deadline)]];
+  let serveProof = proveAccounts([]);
+  const client = new voltra.Client({ network, gateways: await startGateways(context, [(url) => serveProof(url)]) });
+  const wallet = { sendPayment: async (payment) => ((serveProof = proveAccounts(accounts)), { epoch: 7, isRepeat: false, payment }) };
+  const second = await client.openReserve({ key: owner, operator: operator.address, storage: createStorage() });
+  for (let count = 0; count < 2; count++) await assert.rejects(second.fundReserve(wallet, 2000n, deadline), { code: "locked" });
+  await assert.rejects(second.addEndorsement(await voltra.signEndorsement(network.id, operator, reserve, 2000n, deadline)), /has the deadline/);
 });

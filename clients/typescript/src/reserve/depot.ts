@@ -87,19 +87,25 @@ class Depot {
     return items;
   }
 
-  /** Signs a further capture only after the verified end of the previous one. */
+  /** Signs a further capture only after the verified end of the previous one: its outcome, or the checkpoint of its last epoch. */
   async captureVoucher(item: Item): Promise<void> {
     const { voucher, tap, capture } = item;
     if (this.journal.getFinalCapture(voucher)) return void (capture.status = "unattributed"); // attributeNumbers compares the vouchers.
-    for (let record = this.journal.getRecord(voucher); ; ) {
+    let record = this.journal.getRecord(voucher);
+    for (let isResumed = record?.status === "pending"; ; isResumed = false) {
       this.call.signal.throwIfAborted();
-      if (record && record.status !== "pending" && (await this.#explainRefusal(item, record.epoch ?? 0))) return;
-      if (record?.status !== "pending") {
+      if (record && !isResumed && (await this.#explainRefusal(item, record.epoch ?? 0))) return;
+      if (!record || !isResumed) {
         record = { status: "pending", payment: await signCapture(this.#networkId, this.key, voucher, tap.amount, await this.#getLastEpoch()), type: tap.type, tap_id: tap.tapId };
         await this.journal.appendRecord(record);
       }
       const submission = await this.call.createSubmission(record.payment);
-      const verdict = await submission.awaitVerdict();
+      const verdict = await submission.awaitVerdict(isResumed ? DEFAULT_TIMEOUT_MILLIS : Infinity);
+      if (verdict.kind === "unknown" && isResumed) { // The validators can have forgotten its outcome, but its register never does.
+        await submission.buildResult(verdict).catch(() => {}); // It only ends the submission.
+        record = { ...record, epoch: record.payment.ranged!.lastEpoch };
+        continue;
+      }
       if (verdict.kind === "unknown" || verdict.value === "invalid_signature") return void (await submission.buildResult(verdict)); // It throws the cause.
       // A duplicate has moved no money: another voucher of the reserve has the same reference.
       record = { ...record, status: verdict.value.status as JournalRecord["status"], epoch: verdict.value.epoch };
@@ -163,6 +169,6 @@ class Depot {
     }).catch(() => undefined);
     const payment = found && (await signCapture(this.#networkId, this.key, voucher, found.payment.amount, found.payment.ranged!.lastEpoch));
     if (payment && (await computePaymentId(this.#networkId, payment)) === found.paymentId) return this.journal.appendRecord({ status: "final", payment, type: tap.type, tap_id: tap.tapId });
-    capture.detail = "this journal has no capture of its number, and no gateway proves one; use the journal that has it, or add an archive as a gateway";
+    capture.detail = "this journal has no final capture of its number, and no gateway proves one; use the journal that has it, or add an archive as a gateway";
   }
 }

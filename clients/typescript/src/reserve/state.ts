@@ -15,6 +15,8 @@ export interface ReserveState {
   balance: string;
   deadline: number;
   endorsement?: string;
+  /** No proof has shown yet that no other storage signs for the reserve. deadline stays 0 until then, so this one signs nothing. */
+  unclaimed?: boolean;
   /** That of the next deposit, or of one that balance can lack. */
   deposit_reference: string;
   /** Those that can still lower balance. */
@@ -26,7 +28,7 @@ export interface ReserveState {
 export function createState(networkId: string, { owner, operator, voucherKey }: Reserve): ReserveState {
   return {
     format: FORMAT, network_id: networkId, reserve: { owner, operator, voucher_key: voucherKey }, checkpoint: { number: 0, cutoff: new Date(0).toISOString() },
-    balance: "0", deadline: 0, deposit_reference: createReference(), vouchers: [], registers: [],
+    balance: "0", deadline: 0, unclaimed: true, deposit_reference: createReference(), vouchers: [], registers: [],
   };
 }
 

@@ -11,7 +11,7 @@ import { checkUint64, formatAmount, formatTime } from "../values.js";
 import { MAX_DEADLINE, type Reserve, computeReserveAddress, hasValidEndorsement, parseEndorsement, signVoucher } from "../voucher.js";
 import type { WalletStorage } from "../wallet/storage.js";
 import type { Wallet } from "../wallet/wallet.js";
-import { ReserveError, readReserve } from "./account.js";
+import { type ReserveAccount, ReserveError, readReserve } from "./account.js";
 import { DEADLINE_REGISTER, computeRegisterAddress, getRegisterIndex, isCapturable, signLock } from "./payments.js";
 import { type ReserveState, computeAvailable, createState, hasPassed, parseState, takeNumber } from "./state.js";
 
@@ -37,7 +37,7 @@ export class ReserveWallet {
 
   private constructor(
     private readonly context: SubmissionContext, private readonly options: ReserveOptions, private readonly reserve: Reserve, private readonly address: string,
-    private state: ReserveState, private isStored: boolean,
+    private state: ReserveState,
   ) {}
 
   /** Client.openReserve calls it. A failure closes the storage. */
@@ -46,7 +46,7 @@ export class ReserveWallet {
     try {
       const [reserve, lines] = [{ owner: key.address, operator: encodeAddress(decodeAddress(operator)), voucherKey: key.publicKey }, await storage.readLines()];
       const state = lines.length > 0 ? parseState(lines, context.network.id, reserve) : createState(context.network.id, reserve);
-      return new ReserveWallet(context, options, reserve, await computeReserveAddress(reserve), state, lines.length > 0);
+      return new ReserveWallet(context, options, reserve, await computeReserveAddress(reserve), state);
     } catch (error) {
       await storage.close();
       throw error;
@@ -65,8 +65,9 @@ export class ReserveWallet {
     checkUint64(amount, 1n, "amount");
     if (!Number.isInteger(deadline) || deadline <= Date.now() / 1000 || deadline > MAX_DEADLINE) throw new RangeError(`deadline is ${deadline}, expected Unix seconds from now to ${MAX_DEADLINE}`);
     return runCertifiedCall(this.context, options, async (call) => {
-      if (!this.isStored) await this.#checkUnused(call);
-      await this.#depositAmount(call, wallet, amount);
+      if (this.state.unclaimed) await this.#readUnusedReserve(call);
+      const hasDeposit = await this.#depositAmount(call, wallet, amount);
+      if (this.state.unclaimed) await this.#claimReserve(call, hasDeposit);
       if (this.state.deadline < deadline) await this.#extendLock(call, deadline);
       return this.getStatus();
     });
@@ -115,7 +116,7 @@ export class ReserveWallet {
       const state = structuredClone(this.state);
       const result = edit(state);
       await this.options.storage.replaceLines([JSON.stringify(state)]);
-      [this.state, this.isStored] = [state, true];
+      this.state = state;
       return result;
     });
     this.#lastEdit = edited.catch(() => previous);
@@ -123,16 +124,26 @@ export class ReserveWallet {
     return edited;
   }
 
-  /** A new storage does not know the numbers of unexpired vouchers, so there must be none. */
-  async #checkUnused(call: CertifiedCall): Promise<void> {
-    const { nextSequence, deadline, hasCurrentCheckpoint } = await readReserve(call, this.reserve);
+  /** A new storage does not know the numbers of unexpired vouchers, so there must be none. An absent reserve passes, without a proof. */
+  async #readUnusedReserve(call: CertifiedCall): Promise<ReserveAccount> {
+    const account = await readReserve(call, this.reserve, this.state.checkpoint.number);
+    const { nextSequence, deadline, hasCurrentCheckpoint } = account;
     if (nextSequence > 0n && (deadline === 0 || !hasCurrentCheckpoint)) throw new ReserveError("unproven", "the reserve has been used, and no gateway proves its present deadline");
     if (deadline > Date.now() / 1000) throw new ReserveError("locked", `another storage signs the vouchers of the reserve until ${formatTime(deadline)}; use that one`);
+    return account;
   }
 
-  /** Keeps the reference of a deposit until the stored balance holds it, so the wallet pays it once however often it is repeated. */
-  async #depositAmount(call: CertifiedCall, wallet: Wallet, amount: bigint): Promise<void> {
+  /** Precedes the first lock of a storage. It needs a checkpoint that is current, or that holds a deposit of this storage, as the stored one does if hasDeposit. */
+  async #claimReserve(call: CertifiedCall, hasDeposit: boolean): Promise<void> {
+    const { isVerified, hasCurrentCheckpoint } = await this.#readUnusedReserve(call);
+    if (!isVerified || (!hasDeposit && !hasCurrentCheckpoint)) throw new ReserveError("unproven", "no gateway proves the reserve in a recent checkpoint");
+    await this.#editState((state) => delete state.unclaimed);
+  }
+
+  /** Keeps the reference of a deposit until the stored balance holds it, so the wallet pays it once however often it is repeated. It returns whether it has needed one. */
+  async #depositAmount(call: CertifiedCall, wallet: Wallet, amount: bigint): Promise<boolean> {
     await this.#refreshState(call, 0);
+    const needsDeposit = computeAvailable(this.state) < amount;
     for (let isPaid = false; !isPaid && computeAvailable(this.state) < amount; ) {
       const [missingAmount, reference] = [amount - computeAvailable(this.state), this.state.deposit_reference];
       const { epoch, isRepeat, payment } = await sendTransfer(call, wallet, this.address, missingAmount, reference);
@@ -140,6 +151,7 @@ export class ReserveWallet {
       await this.#editState((state) => void (state.deposit_reference === reference && (state.deposit_reference = createReference())));
       isPaid = !isRepeat && payment.amount >= missingAmount; // Otherwise it is the deposit of an earlier call.
     }
+    return needsDeposit;
   }
 
   async #extendLock(call: CertifiedCall, deadline: number): Promise<void> {
@@ -161,7 +173,7 @@ export class ReserveWallet {
     await this.#editState((state) => {
       if (!checkpoint || checkpoint.number < state.checkpoint.number) return;
       state.checkpoint = { number: checkpoint.number, cutoff: new Date(checkpoint.cutoffMillis).toISOString() };
-      [state.balance, state.deadline] = [`${balance}`, Math.max(state.deadline, Number(registers.get(DEADLINE_REGISTER)))];
+      [state.balance, state.deadline] = [`${balance}`, state.unclaimed ? 0 : Math.max(state.deadline, Number(registers.get(DEADLINE_REGISTER)))];
       state.vouchers = state.vouchers.filter(({ number, expires_at }) => !hasPassed(state, expires_at) && isCapturable({ number, expiresAt: expires_at }, registers.get(getRegisterIndex(number)) ?? 0n));
     });
   }

@@ -5,7 +5,7 @@ const FORMAT = "voltra/reserve-file/1";
 export function createState(networkId, { owner, operator, voucherKey }) {
     return {
         format: FORMAT, network_id: networkId, reserve: { owner, operator, voucher_key: voucherKey }, checkpoint: { number: 0, cutoff: new Date(0).toISOString() },
-        balance: "0", deadline: 0, deposit_reference: createReference(), vouchers: [], registers: [],
+        balance: "0", deadline: 0, unclaimed: true, deposit_reference: createReference(), vouchers: [], registers: [],
     };
 }
 export function parseState(lines, networkId, { owner, operator, voucherKey }) {

@@ -15,22 +15,20 @@ export class ReserveWallet {
     reserve;
     address;
     state;
-    isStored;
     #lastEdit = Promise.resolve();
-    constructor(context, options, reserve, address, state, isStored) {
+    constructor(context, options, reserve, address, state) {
         this.context = context;
         this.options = options;
         this.reserve = reserve;
         this.address = address;
         this.state = state;
-        this.isStored = isStored;
     }
     static async open(context, options) {
         const { key, operator, storage } = options;
         try {
             const [reserve, lines] = [{ owner: key.address, operator: encodeAddress(decodeAddress(operator)), voucherKey: key.publicKey }, await storage.readLines()];
             const state = lines.length > 0 ? parseState(lines, context.network.id, reserve) : createState(context.network.id, reserve);
-            return new ReserveWallet(context, options, reserve, await computeReserveAddress(reserve), state, lines.length > 0);
+            return new ReserveWallet(context, options, reserve, await computeReserveAddress(reserve), state);
         }
         catch (error) {
             await storage.close();
@@ -45,9 +43,11 @@ export class ReserveWallet {
         if (!Number.isInteger(deadline) || deadline <= Date.now() / 1000 || deadline > MAX_DEADLINE)
             throw new RangeError(`deadline is ${deadline}, expected Unix seconds from now to ${MAX_DEADLINE}`);
         return runCertifiedCall(this.context, options, async (call) => {
-            if (!this.isStored)
-                await this.#checkUnused(call);
-            await this.#depositAmount(call, wallet, amount);
+            if (this.state.unclaimed)
+                await this.#readUnusedReserve(call);
+            const hasDeposit = await this.#depositAmount(call, wallet, amount);
+            if (this.state.unclaimed)
+                await this.#claimReserve(call, hasDeposit);
             if (this.state.deadline < deadline)
                 await this.#extendLock(call, deadline);
             return this.getStatus();
@@ -96,22 +96,31 @@ export class ReserveWallet {
             const state = structuredClone(this.state);
             const result = edit(state);
             await this.options.storage.replaceLines([JSON.stringify(state)]);
-            [this.state, this.isStored] = [state, true];
+            this.state = state;
             return result;
         });
         this.#lastEdit = edited.catch(() => previous);
         this.#lastEdit.catch(() => { });
         return edited;
     }
-    async #checkUnused(call) {
-        const { nextSequence, deadline, hasCurrentCheckpoint } = await readReserve(call, this.reserve);
+    async #readUnusedReserve(call) {
+        const account = await readReserve(call, this.reserve, this.state.checkpoint.number);
+        const { nextSequence, deadline, hasCurrentCheckpoint } = account;
         if (nextSequence > 0n && (deadline === 0 || !hasCurrentCheckpoint))
             throw new ReserveError("unproven", "the reserve has been used, and no gateway proves its present deadline");
         if (deadline > Date.now() / 1000)
             throw new ReserveError("locked", `another storage signs the vouchers of the reserve until ${formatTime(deadline)}; use that one`);
+        return account;
+    }
+    async #claimReserve(call, hasDeposit) {
+        const { isVerified, hasCurrentCheckpoint } = await this.#readUnusedReserve(call);
+        if (!isVerified || (!hasDeposit && !hasCurrentCheckpoint))
+            throw new ReserveError("unproven", "no gateway proves the reserve in a recent checkpoint");
+        await this.#editState((state) => delete state.unclaimed);
     }
     async #depositAmount(call, wallet, amount) {
         await this.#refreshState(call, 0);
+        const needsDeposit = computeAvailable(this.state) < amount;
         for (let isPaid = false; !isPaid && computeAvailable(this.state) < amount;) {
             const [missingAmount, reference] = [amount - computeAvailable(this.state), this.state.deposit_reference];
             const { epoch, isRepeat, payment } = await sendTransfer(call, wallet, this.address, missingAmount, reference);
@@ -119,6 +128,7 @@ export class ReserveWallet {
             await this.#editState((state) => void (state.deposit_reference === reference && (state.deposit_reference = createReference())));
             isPaid = !isRepeat && payment.amount >= missingAmount;
         }
+        return needsDeposit;
     }
     async #extendLock(call, deadline) {
         const { epoch } = await call.submitUntilPaid((lastEpoch) => signLock(this.context.network.id, this.options.key, this.reserve, 1n, deadline, lastEpoch));
@@ -138,7 +148,7 @@ export class ReserveWallet {
             if (!checkpoint || checkpoint.number < state.checkpoint.number)
                 return;
             state.checkpoint = { number: checkpoint.number, cutoff: new Date(checkpoint.cutoffMillis).toISOString() };
-            [state.balance, state.deadline] = [`${balance}`, Math.max(state.deadline, Number(registers.get(DEADLINE_REGISTER)))];
+            [state.balance, state.deadline] = [`${balance}`, state.unclaimed ? 0 : Math.max(state.deadline, Number(registers.get(DEADLINE_REGISTER)))];
             state.vouchers = state.vouchers.filter(({ number, expires_at }) => !hasPassed(state, expires_at) && isCapturable({ number, expiresAt: expires_at }, registers.get(getRegisterIndex(number)) ?? 0n));
         });
     }
