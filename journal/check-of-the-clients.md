@@ -13,6 +13,9 @@ with one lying gateway of three, a crash or an unknown outcome and its repeat, t
 
 A rejected second file can have paid its deposit, which stays in the owner's reserve.
 
+The TypeScript recipe of the manual then ran once, from the packed SDK, on a devnet of 5 validators without faults. The depot exited with 101 of 200 captures pending and unsent.
+A repeat 35 s later captured all 200, a further one captured none, and the operator had exactly 10.00 more. That was within the retention.
+
 ## Open
 
 - KB1301: of two first recovery records within two epochs, both are final and the earlier one counts. A client cannot list the records of an account, so it cannot prove that its own is the first.
