@@ -75,6 +75,8 @@ Of 127 further cases, 92 passed unchanged; the nine that need the most cores ran
 The script's payers send small amounts to new accounts, and the default minimum first deposit is now 1.00. So each payer soon waited for a declined payment for ever.
 Nine further cases had passed with that load. They passed again at eb9bb2aa with `--min-first-deposit 0.01`.
 
+40 of the cases for wallets, SDKs and statements passed again at 569e7ce9, with the ports.
+
 ## Files that users supply
 
 Ten samples were written again in 232 ways in which editors and spreadsheets save or people type them: a list for `payment send`, a log of fares, a deny list, a till's token and its file, a read grant, a join request, a saved state, an operation and a file for `payment submit-batch`.
@@ -90,5 +92,10 @@ None was misread, and no command crashed. Byte order marks, UTF-16 and line ends
 | Commit | Wall time | Processor time | Slowest packages |
 |---|---|---|---|
 | 6805d710 | 24 min 10 s | 42 min | `simulator` 976 s, `replica` 368 s, `cmd/voltra` 146 s |
+| 07cec650 | 22 min 39 s | 41 min | `simulator` 929 s, `replica` 353 s, `cmd/voltra` 143 s |
 
 The timeout applies to each package, so the slowest used 41% of it.
+
+At a load average of 200 to 300, `TestStalledStreamsHoldOnlyWhatTheySent` failed once under the race detector. Its stalled streams expire after 10 s of real time, and it had needed longer, where it usually takes 0.8 s. It is unchanged.
+
+**A mistake.** A renaming by pattern was merged without the tests of its packages. It made one variable of the simulator shadow another, and every simulation hung until the fix 19 minutes later.
