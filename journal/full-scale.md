@@ -254,3 +254,11 @@ The first two networks began with a fifth lying (`mixed`) at 15,000 payments/s: 
 One machine carries neither that many validators at that rate, nor has the tunnel. The script, which now also replaces keys and cuts the power of some machines, is first rehearsed on three machines.
 
 **Second question.** The first run did not congest, but no flooder held a lane. What do a flooder, new keys, worldwide delays and a ramp do at that size, and does the earlier build still collapse on the same machines?
+
+## The final check at full size
+
+**Question.** Do 2,000 validators keep the brief's promise with checkouts: for five minutes with 400 liars and a flooder from the genesis on, with 30% cut off, with 20 erased validators and 20 new keys, worldwide, with a power loss on a fifth of the machines, and in a ramp?
+512 validators cannot answer it: a leader, an aggregator and a handover have a quarter of the work there, and the last run of 2,000 collapsed further than that of 512.
+
+**Prediction,** written before the run. The reduced simulator at 220ec825, with `mixed`, checkouts and a flooder, gives p50 1,195 and p99 1,479 ms at 0.42 core with IFMA, and 1,293 and 1,629 ms at 0.52 core with AVX2, with every payment settled.
+Its costs predate the savings, so we expect figures nearer those of 512 validators: a p99 of 1.1 to 1.5 s with IFMA. We expect the start of the cut, each handover and the worldwide phase to miss 2 s.
