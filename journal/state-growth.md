@@ -75,27 +75,24 @@ The second row was wrong: the parts are not independent. An account can pay in t
 
 The work is 13.5 core-seconds, so four threads need 3.4 s. The rest is the serial execution, most of it cache misses.
 
-## A soak of 30 minutes
+On quiet AMD EPYC cores, 133 checkpoints of ranged payments open in 4.3, 4.9 and 4.6 s with eight threads, and in 4.9, 4.9 and 4.7 s with four. The code had no further change for that, so the miss above was the busy machine.
 
-Five validator processes, one of them an archive, took 15,000 payments/s for 30 minutes on 18 shared cores. Payments had created 39 of the 40 million accounts. One validator was killed, and one disk was erased.
+## Under load
 
-| Figure | Result |
-|---|---|
-| Final payments | All 27,004,881 |
-| p50; p99 | 277 ms; 1,636 ms |
-| Windows of 10 s with a p99 over 1 s | **8 of 180.** The worst had 11.2 s, with 429s for slow processors, while other work ran on the machine |
-| The erased validator, at 50 Mbit/s | Voted after 447 s |
-| Disks | Levelled at the cap |
-| Private memory | Rose from 1.5 to 2.3 GiB |
+[The soaks](soak.md) have their own entry. Before them, runs of five validators on 14 to 18 shared cores had these results:
 
-The audit reported 23 violations, which were [a defect of the audit](check-of-wire-version-9.md#missing-receipts-after-a-soak) (fixed by 82ce37fa).
-The soak has not been repeated since the new [HTTP/2 server](http2-server.md) and the changes of admission.
+| Accounts | 40 million in the genesis | 40 million, 39 created | 200 million, 199 created |
+|---|---|---|---|
+| Length and faults | 40 s | 130 s, one kill | 90 s |
+| p99; that of the worst window | 321 ms; 340 ms | 415 ms; 4,350 ms | 1,705 ms; 4,294 ms |
+
+On 32 quiet cores, three validators with 200 million accounts have a p99 of 171 to 174 ms in each of six windows. The disk did not hold five with both key files.
 
 ## Open
 
-- The target of 5 s for a restart is missed by a tenth with a whole interval of ranged payments, and by more just before an image is complete. With 200 million accounts the restore alone takes 11 s. A start with a cold page cache was not measured.
+- A restart has little margin below its target of 5 s, and can replay up to 15 more checkpoints just before an image is complete. With 200 million accounts it takes 8 s. A start with a cold page cache was not measured.
+- With both key files, 40 million created accounts take 2.3 GiB before any image. A state sync under a cap of 3 GiB was not repeated with them.
 - `min_first_deposit` is not a price (KB740). Its default is now 1.00, but a new account can pass its whole deposit on, so the value only sets the capital for a given rate of creation. A bound needs a fee or a balance that cannot be spent.
-- Single windows of the benchmarks had a p99 of 3 to 4 s, and in one run 14 s (KB742). Some were at the first load or at the return of a validator. The times fit gateways that answer a short stall with `Retry-After: 4`, but the stalls were not traced.
 - The manifest of an image is built in its checkpoint, and has 32 bytes for each chunk: 0.3 MB at 200 million accounts.
 - Peers keep at most four images. If others request the newer ones, the accounts must arrive within three intervals, which at 200 million needs slightly more than the log's rate.
 - The second state of an archive keeps the keys that it has created in private memory.
