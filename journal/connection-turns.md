@@ -29,6 +29,21 @@ These are two runs of `bench --checkout --validator-cores 2 --wallets 500000 --t
 
 A later run on quiet cores with AVX2, after the generator's lag was fixed, had 2,833, 4,181, 4,387, 3,442, 3,487 and 1,809, with a ramp that passes 2 s near 3,200/s. Its p99 was under 2 s from 7 s after the end. The cause of the last window was not found.
 
+## Plain submissions at three times the capacity
+
+`sustained-processors` needs 90% of the best 1.5 s of its ramp, and misses that in some runs (KB24). These are all five runs since the memory fix. The first two shared a busy machine, and the two with AVX2 ran at the same time.
+
+| Build and machine | Capacity | Goodput by 10 s | Verdict |
+|---|---|---|---|
+| Without the [longer turns](#turns-of-a-rejecting-reader), IFMA | 6,621 | Not recorded | Passes |
+| With them, IFMA | 11,432 | 7,379; 7,785; 8,399 | Fails |
+| Without them, AVX2 | 10,987 | 6,641; 6,733; 7,004 | Fails |
+| With them, AVX2 | 7,781 | 6,630; 7,213; 7,587 | Fails |
+| With them, IFMA, idle | 8,011 | 8,589; 9,390; 8,660 | Passes |
+
+The goodput varies less than the measured capacity. In the last run both cores were busy, and the readers, with all rejections, took 12% of them.
+One gateway's limit rose from 900 to 65,536 in 7 s, while its connections rejected the excess, and fell to 185 at the next delay of 1.6 s. Holding the limit while it is not used may remove that oscillation, and was not tried.
+
 ## Turns of a rejecting reader
 
 A reader that rejected a backlog took 64 KiB in each turn. At the target of 67 ms for a turn that is 1 MB/s, and `saturation-5` sends 2 MB/s to each validator, whose socket then held up to 1.2 MB.
