@@ -14,6 +14,8 @@ The validators were then stopped under that load, and the commands were killed.
 | 583932b | SIGTERM | 5,375; 30 | 221; 0 | 1.1 s |
 | 583932b | SIGKILL | 5,580; 16 | 231; 2 | 1.0 s |
 | 583932b | SIGKILL, one archive's validator 15 s earlier | 8,543; 532 | 345; 0 | 2.2 s |
+| 583932b, to the final code at 48969301 | SIGTERM | 6,326; 23 | 246; 2 | 0.8 s |
+| The same | SIGKILL | 6,444; 41 | 250; 2 | 1.0 s |
 | 78884e1 | SIGKILL | 2,684; 15 | 276; 2 | 0.9 s |
 | 8f14f22 | SIGKILL | 2,526; 14 | 266; 2 | 1.0 s |
 | e5cc682 | SIGKILL | 2,409; 14 | 258; 3 | 0.7 s |
