@@ -36,7 +36,7 @@ A step waits until the previous status has left, so a slow disk gets no more syn
 | **Interim steps** | 139 / 172 | 174 / 218 | About 2,750 |
 | And a vote in the home lane | 121 / 152 | 151 / 198 | 2,751 |
 
-The [benchmarks](../docs/reference/benchmarks.md#smaller-networks-and-uneven-load) have the figures of real processes. **The price is processor time,** about twice as much at this load, and an fsync every 4 to 8 ms. `timing.fixed_rounds` takes the other side.
+The [benchmarks](../docs/reference/benchmarks.md#comparison-on-one-machine) have the figures of real processes. **The price is processor time,** about twice as much at this load, and an fsync every 4 to 8 ms. `timing.fixed_rounds` takes the other side.
 
 **The vote in the home lane makes double spends slower.** With 20 validators, `losing-side`, 15% double spends, a lag of 200 ms, seven splits from 20% to 80% and four seeds, the highest p99 of the conflicts was 671 ms with fixed rounds and 648 ms with interim steps.
 With that vote, 6 of the 28 runs had 1.8 to 3.2 s. A home batcher then gets binding votes from whichever minority it chooses.
