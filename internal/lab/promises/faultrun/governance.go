@@ -201,7 +201,10 @@ func (r *run) waitForSchedule() boundary {
 		}
 		return r.snapshot.Pending != nil || r.snapshot.Current.Number > number
 	})
-	next := r.snapshot.GetConfiguration(math.MaxUint64)
+	return r.describeBoundary(r.snapshot.GetConfiguration(math.MaxUint64))
+}
+
+func (r *run) describeBoundary(next *membership.Configuration) boundary {
 	change := boundary{number: max(next.FirstEpoch, 1) - 1, configuration: next.Number}
 	for _, validator := range next.Validators {
 		change.members = append(change.members, int(validator.PeerID))
@@ -241,6 +244,9 @@ func (r *run) passBoundary(change boundary, fault boundaryFault) {
 	r.updateRivalReceiver()
 	for r.ctx.Err() == nil && r.snapshot.Current.Number < change.configuration {
 		r.refreshSnapshot()
+	}
+	if r.ctx.Err() == nil && r.snapshot.Current.Number > change.configuration { // The next boundary has passed during the wait.
+		r.passBoundary(r.describeBoundary(r.snapshot.Current), nil)
 	}
 }
 
