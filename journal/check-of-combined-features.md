@@ -38,8 +38,35 @@ In the first column, the first two runs lost about 340 final payments each, whic
 | `combined` | 6805d710 | 9 cores | Stopped: no endorsement succeeded after the second restart of all |
 | `combined`, `retail` | The same, with a local patch for the endorsement | 9 cores | Passed |
 | `combined-large` | 93f3927d, with that patch | 30 shared cores at a load average of 60 to 130 | No safety promise failed. `latency` failed in three windows, with 2.02 to 2.13 s |
+| 20 small scenarios, among them `combined`, `membership`, `random` and `sales` | 220ec825 | 9 cores, five at a time | Passed |
 
 `combined-large` uses 9 to 12 cores for 7 minutes, and the resident memory of its processes adds up to 22 GB.
+
+## Small scenarios with 130 validators
+
+These had never run with partial samples. Each ran once with `--validators 130 --rate 30` on 9 cores, at 84d9764b or 220ec825.
+
+| Scenarios | Result |
+|---|---|
+| `erased-beyond-quorum`, `restored-beyond-quorum`, `rolled-back-disks`, `state-sync`, `pause-all`, `partition-even`, `partition-flapping`, `clocks`, `rolling-restart` | Passed |
+| `overlapping-outages`, `erased-during-outage` | No recovery within 30 s. The crashed fifth could not pass its stale test, which is KB15. The second never resumed, because it vouches for nobody, so its audit got no answer and also reports `durability` |
+| `sales` | `latency` in two windows, with 2.5 s. Four of 150 refusals took over 5 s, with liars or a fifth down. One was unfunded, which waits for a checkpoint at this size; the record does not tell the kind of the others |
+| `corrupt-disks`, `pause-leaders` | No result. They take their validators one at a time, and were stopped after 200 s |
+
+## The final check
+
+All 64 scenarios ran once at 48969301, in 19 minutes, with unchanged limits. To fit, the list of `--long` was split into three calls of `--scenario`: the five large ones on 16 cores, and on the other 16 the 55 small ones, seven at a time, and then the four with saturated processors.
+The load average was about 75 while both halves ran. 62 passed, and no safety promise failed. 583932b had passed 55 of 57.
+
+| Scenario | Failure |
+|---|---|
+| `combined-large` | `latency`: 2.053 s in the first window. Its earlier run had 2.018 s there, so it is probably no accident. The liars and ten riders with 130 gateways each start in that window; no run separates the two |
+| `sustained-processors` | `progress`: 9,500, 10,892 and 10,234 payments/s, where 90% of its ramp's 12,845 are 11,560 (KB24) |
+
+Three passes were narrow: `large-liars` with 1.991 s, `handover-large` with 1.911 s, and `saturation-10` with a p99 of exactly 1.000 s for status 429.
+In `combined-large`, restarting 16 validators at a time beside 26 liars had a p99 of up to 17 s, which is exempt. The cause was not examined.
+
+That run also showed an error of the driver. A second handover passed while it waited for the first, so it stopped the new key of a liar as retired, 16 s before the audit. It now follows such a boundary.
 
 ## Reviews without a defect
 
@@ -50,6 +77,9 @@ In the first column, the first two runs lost about 340 final payments each, whic
 | R22 and R23 in both SDKs | An update verifies every signature that its overlap counts. A certificate binds the epoch, the leaf and the seed's configuration |
 | R25 and R26 | The ledger's registers and records, and the depots of both SDKs |
 | Shared patterns of exceptions, 8b1a67ee to 2b999c5c | A known pattern matches only its whole encoding, with the same confidence and limit. A truncated claim counts for nothing. Every write of a confidence updates the count of locks |
+| 84d9764b, a lagging voter without a reservation (R13) | It opens at most epoch h-2, and any later start applies h-1 before it votes. A start's first vote still needs its reservation |
+| 172efcb3, claims that take turns | An omitted claim is no answer, and the lock correction is computed afterwards |
+| c6d6c5f8, forgotten captures | The snapshot of a capture's last epoch holds all of its entries. Two reserve files that open before either locks still both pass |
 | 28d6c1b0, ddc67a3b | Replies from a verification job and from a backlog still wait for the log (R4) |
 
 ## Changed tests
