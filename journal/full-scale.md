@@ -262,3 +262,5 @@ One machine carries neither that many validators at that rate, nor has the tunne
 
 **Prediction,** written before the run. The reduced simulator at 220ec825, with `mixed`, checkouts and a flooder, gives p50 1,195 and p99 1,479 ms at 0.42 core with IFMA, and 1,293 and 1,629 ms at 0.52 core with AVX2, with every payment settled.
 Its costs predate the savings, so we expect figures nearer those of 512 validators: a p99 of 1.1 to 1.5 s with IFMA. We expect the start of the cut, each handover and the worldwide phase to miss 2 s.
+
+**Next question.** That network collapsed after 45 s, and no run of 512 validators had liars for more than 30 s. Is the cause the length of the run, or the size? The same script with 512 validators answers that, and covers an image, the power loss and the ramp, which the collapse hid.
