@@ -182,7 +182,7 @@ No faulty batcher held a lane in the five phases whose logs we read.
 | `mixed-basic` at 80 ms | 784 / 961 |
 | 400 crash | 967 / 1,957 |
 
-The final run was of 8b93da2. [The manual](../docs/reference/benchmarks.md#2000-validator-processes) has all of it. The predictions were made before it, with other seeds and so other batchers.
+The final run was of 8b93da2. [Its figures](benchmarks-before-the-event-loop-savings.md#machines-with-avx-512-ifma) are kept. The predictions were made before it, with other seeds and so other batchers.
 
 | Run | Reduced simulator | Real | [Fourth attempt](first-fast-path-benchmarks.md) |
 |---|---|---|---|
@@ -213,7 +213,7 @@ It also shows what only 2,000 members can: the load of the aggregators of batch 
 
 **Prediction** for 2a59f4e5, from the reduced simulator with `mixed` and checkouts: p50 1.3 s and p99 1.8 s at 0.53 core with AVX2, and 1.2 s and 1.4 s at 0.42 core with IFMA. Seeds with a flooder had a p99 of 2.2 to 2.5 s, and a cut of 30% misses 2 s.
 
-**Result: the network collapsed, and the prediction was wrong.** [The manual](../docs/reference/benchmarks.md#machines-with-avx2-only) has the figures. The machines had AVX2 only, and the two networks took about 400 core-hours.
+**Result: the network collapsed, and the prediction was wrong.** [Its figures](benchmarks-before-the-event-loop-savings.md#machines-with-avx2-only) are kept. The machines had AVX2 only, and the two networks took about 400 core-hours.
 It is worse than [the run of 583932b](earlier-benchmarks.md#2000-validators-with-avx2-only-at-583932b), whose phases with liars had no checkouts. Its phase with tills and no liars left 64% without an outcome.
 
 | Sign | Predicted | Measured with liars |
@@ -235,7 +235,7 @@ It is worse than [the run of 583932b](earlier-benchmarks.md#2000-validators-with
 **Question.** Do 512 validators on 64 machines collapse as 2,000 did? If so, does a longer first retry timeout prevent it, and at which rate does it start when the load rises in steps?
 They have the same sample, lanes and validators per core, at under a third of the cost. One machine cannot answer it, since each validator needs over half a core at 15,000 payments/s, and the simulator missed the collapse.
 
-**Result: they collapse too, although these machines had IFMA.** Three networks took 85 core-hours, so this is the size at which to try a fix. [The manual](../docs/reference/benchmarks.md#512-validator-processes) has the rising load.
+**Result: they collapse too, although these machines had IFMA.** Three networks took 85 core-hours, so this is the size at which to try a fix. [The figures](benchmarks-before-the-event-loop-savings.md#512-validator-processes) include a rising load.
 The first two networks began with a fifth lying (`mixed`) at 15,000 payments/s: 10 s of warm-up and 15 s measured, once each. Their batchers differ, and the first had four faulty ones against one.
 
 | Build | No outcome | Duplicates | To an entry, median | Round | Cores | Load machines' lag, p99 |
@@ -255,6 +255,23 @@ One machine carries neither that many validators at that rate, nor has the tunne
 
 **Second question.** The first run did not congest, but no flooder held a lane. What do a flooder, new keys, worldwide delays and a ramp do at that size, and does the earlier build still collapse on the same machines?
 
+**Results.** The first run took 52 core-hours, and is the [last table in the manual](../docs/reference/benchmarks.md#512-validator-processes). The second took 88, at d4ca3e5c; its summaries are in `results/earlier/validators-512-d4ca3e5c.jsonl`.
+Two of its ten load machines lost 4 to 6 of their 8 cores to steal time, so their payments timed out whatever the network did. Figures are p50 / p99 in ms.
+
+| Phase | All load machines | The others, each |
+|---|---|---|
+| `mixed`, 30 s. The flooder had lost its lane in the 10 s of warm-up | 660, 10% without an outcome | 651 / 1,015 to 1,066 |
+| 20 erased and 10 new keys, 85 s | 620 / 1,708 | 614 / 1,441 to 1,501 |
+| Worldwide `mixed`, 20 s | 1,555, 8% without an outcome | 1,531 / 2,188 to 2,400 |
+| Ramp from 10,000 to 34,000/s, 36 s | 695, 6% without an outcome | A p99 of at most 1.6 s in each second, at about nine tenths of those rates |
+| 15,000/s after it | 623, 10% without an outcome | 615 / 804 to 821 |
+| The earlier build, `mixed` with a flooder, 15 s | 1,449 / 3,283 at 0.54 core, against 0.38 | |
+
+- **The savings are real, and so is the luck.** The earlier build was over twice as slow on the same machines, but did not collapse there, as it had on others.
+- **The slow machines lose their time to the hypervisor.** The slowest tenth had 2.7 cores of steal time, against 0.4 for the middle half. The tunnel takes 0.5 core, and system time is 45% of the rest.
+- **Page faults fell** from 47,000 to 6,000 a second on a machine.
+- The erased validators voted after 9 to 12 s, and the new keys after 47 to 73 s. Each step of a handover raised the p99 to 1.8 to 2.5 s for 5 s.
+
 ## The final check at full size
 
 **Question.** Do 2,000 validators keep the brief's promise with checkouts: for five minutes with 400 liars and a flooder from the genesis on, with 30% cut off, with 20 erased validators and 20 new keys, worldwide, with a power loss on a fifth of the machines, and in a ramp?
@@ -263,4 +280,30 @@ One machine carries neither that many validators at that rate, nor has the tunne
 **Prediction,** written before the run. The reduced simulator at 220ec825, with `mixed`, checkouts and a flooder, gives p50 1,195 and p99 1,479 ms at 0.42 core with IFMA, and 1,293 and 1,629 ms at 0.52 core with AVX2, with every payment settled.
 Its costs predate the savings, so we expect figures nearer those of 512 validators: a p99 of 1.1 to 1.5 s with IFMA. We expect the start of the cut, each handover and the worldwide phase to miss 2 s.
 
+**Result: the network collapsed again, and both predictions were wrong.** [The manual](../docs/reference/benchmarks.md#2000-validator-processes) has the figures. The run took 620 core-hours.
+
+| Sign, with liars | 512, faster machines | 512, five minutes | 2,000 |
+|---|---|---|---|
+| Echo, p50 / p87 / p99 | 5 / 18 / 82 ms | 10 / 34 / 154 ms | 39 / 120 ms / lost |
+| Steal time of the middle half of the machines | 0.4 core | 0.7 core | 1.1 cores |
+| From an entry to its outcome, median | 292 ms | 475 ms | 1,481 ms |
+| Checkpoint period, p50 / longest | 2.1 / 3.0 s | 3.0 / 5.8 s | 6.9 / 38.7 s |
+| Duplicates | 1.1% | 1.4% | 18% |
+
+1. For 45 s the network finalized 11,000 to 14,000 payments a second, with a p50 of 1.6 to 3.1 s and checkpoints every 5 to 8 s. So it was over its capacity from the start.
+2. Then three checkpoints in a row took 32 to 39 s, with 6 or 7 failed views each. The validators' diagnosis was that valid proposals got no quorum of votes. With 400 liars, a quorum needs three quarters of the honest validators, and the slowest machines were checkpoints behind.
+3. **The lanes went on packing meanwhile:** up to 380,000 entries in an epoch, against 30,000 normally, and half of one epoch's were duplicates. Each later checkpoint was larger, and each wait for one longer.
+4. Gateways answered 15 requests a second each with 429, but the median from admission to an entry was 3 s. So they admitted payments that then timed out, and the work on those was lost.
+
+The machines started the overload, but steps 3 and 4 are Voltra's: **work per payment still rises when the network slows down.** Two changes are left to try, and neither was built, because none could be tested at that size any more:
+
+- Bound an epoch's entries by what a checkpoint can execute within its first view, so that a late checkpoint stops the lanes and the gateways decline at once.
+- Drop a payment from a batcher's queue once it has waited for longer than its terminal will, and let admission follow that queue's age.
+
 **Next question.** That network collapsed after 45 s, and no run of 512 validators had liars for more than 30 s. Is the cause the length of the run, or the size? The same script with 512 validators answers that, and covers an image, the power loss and the ramp, which the collapse hid.
+
+**Result: the length is not the cause.** [512 validators](../docs/reference/benchmarks.md#512-validator-processes) ran for five minutes with liars and did not congest. The run took 150 core-hours.
+
+- **They did congest in the cut and after the ramp,** so the feedback does not need 2,000 validators. The cut began at about the first image, which we did not separate from it. The cut of the first run, on faster machines and without an image, had every outcome.
+- **The median was 988 ms instead of 660.** These machines lacked AVX-VNNI, as did those of the 2,000, so they are probably an earlier generation. The tunnel took a quarter more time per datagram there, and the load generator 18% more per payment, which fits the validators' 26%. The builds differ too, and we ran no control.
+- **No image was written during a phase with liars,** since checkpoints took 3 s and the phase ended at number 118.

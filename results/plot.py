@@ -9,8 +9,9 @@ COLORS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#00
 WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM = 820, 380, 70, 190, 36, 50
 
 
-def load_summary(name):
-    return json.loads((RESULTS_DIRECTORY / f"full-{name}.json").read_text())
+def load_summary(run, phase):
+    summaries = map(json.loads, (RESULTS_DIRECTORY / f"validators-{run}.jsonl").read_text().splitlines())
+    return next(summary for summary in summaries if summary["phase"] == phase)
 
 
 def write_chart(file_name, title, x_axis, y_axis, series):
@@ -60,18 +61,24 @@ def list_p99_by_second(summary):
 
 
 if __name__ == "__main__":
+    summaries = {
+        "2,000": load_summary("2000", "mixed"),
+        "512": load_summary("512", "mixed"),
+        "512, worldwide": load_summary("512", "mixed-worldwide"),
+        "512, faster machines": load_summary("512-short", "mixed"),
+    }
     latency_ticks = {250 * 2**power: f"{0.25 * 2**power:g} s" for power in range(7)}
     write_chart(
         "latency-distribution.svg",
-        "Latency at the terminal: 2,000 validator processes",
+        "Latency at the terminal with a fifth lying, by validator count",
         ("Latency", latency_ticks, math.log),
         ("Share of payments that are slower", {1: "100%", 0.1: "10%", 0.01: "1%", 0.001: "0.1%"}, math.log),
-        {name: list(compute_slower_shares(load_summary(name))) for name in ["mixed-basic", "mixed-1", "mixed-2", "mixed-3", "mixed-worldwide"]},
+        {name: list(compute_slower_shares(summary)) for name, summary in summaries.items()},
     )
     write_chart(
         "latency-over-time.svg",
-        "p99 of each second through the faults: 2,000 validator processes",
-        ("Seconds into the run", {second: second for second in range(0, 26, 5)}, float),
+        "p99 of each second with a fifth lying, by validator count",
+        ("Seconds into the run", {second: second for second in range(0, 301, 60)}, float),
         ("p99", latency_ticks, math.log),
-        {name: list_p99_by_second(load_summary(name)) for name in ["mixed-basic", "mixed-1", "mixed-2", "mixed-3", "crash", "partition", "power-loss"]},
+        {name: list_p99_by_second(summary) for name, summary in summaries.items()},
     )

@@ -52,3 +52,7 @@ The loop of retries and avoided lanes is [weaker now](../lanes-in-a-congestion.m
 With those changes and the [egress scheduler](../egress.md), the test of old bundles passes with all eight seeds.
 
 **With checkouts it is worse at full size,** and [512 validators reproduce it](../full-scale.md#a-smaller-network-for-the-collapse). A later first retry removes most duplicates, and the rounds stay slow.
+
+## At a868e053
+
+2,000 validators still congest, and 512 do in a cut or after an overload. [The final check at full size](../full-scale.md#the-final-check-at-full-size) has the sequence, and the two changes that are left to try.
