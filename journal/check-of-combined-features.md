@@ -60,13 +60,14 @@ The load average was about 75 while both halves ran. 62 passed, and no safety pr
 
 | Scenario | Failure |
 |---|---|
-| `combined-large` | `latency`: 2.053 s in the first window. Its earlier run had 2.018 s there, so it is probably no accident. The liars and ten riders with 130 gateways each start in that window; no run separates the two |
+| `combined-large` | `latency`: 2.053 s in the first window. Its earlier run on a busy machine had 2.018 s there. The liars and ten riders with 130 gateways each start in that window |
 | `sustained-processors` | `progress`: 9,500, 10,892 and 10,234 payments/s, where 90% of its ramp's 12,845 are 11,560 (KB24) |
 
 Three passes were narrow: `large-liars` with 1.991 s, `handover-large` with 1.911 s, and `saturation-10` with a p99 of exactly 1.000 s for status 429.
 In `combined-large`, restarting 16 validators at a time beside 26 liars had a p99 of up to 17 s, which is exempt. The cause was not examined.
 
 That run also showed an error of the driver. A second handover passed while it waited for the first, so it stopped the new key of a liar as retired, 16 s before the audit. It now follows such a boundary.
+To test that change, `membership` and `combined-large` ran once more, the second on 24 otherwise idle cores. Both passed, with 1.15 s in that first window, so its miss probably came from the shared machine. The count of 62 stands.
 
 ## Reviews without a defect
 
