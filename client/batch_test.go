@@ -129,7 +129,10 @@ func TestGatewayThatAlwaysRejectsMostPaymentsLosesItsRank(t *testing.T) {
 		entries := f.signShuffledEntries(smallProofGroupSize)
 		c := f.newClient(t, f.serveFirstLine, delayRequests(2*time.Second, addBatchRoute(f.serveHonestly)))
 		f.requireFinalResults(t, entries, c.SubmitBatch(t.Context(), entries))
-		require.Equal(t, []int{1}, c.terminal.GetBestGateways(1))
+		c.mutex.Lock()
+		bestGateways := c.terminal.GetBestGateways(1)
+		c.mutex.Unlock()
+		require.Equal(t, []int{1}, bestGateways)
 		time.Sleep(3 * time.Second) // A hedge can still be on its way.
 	})
 }
