@@ -38,7 +38,7 @@ func writeAndPublish(path string, mode fs.FileMode, parts [][]byte, publish func
 		err = publish(file.Name(), path)
 	}
 	if err == nil {
-		err = syncDirectory(filepath.Dir(path))
+		err = SyncDirectory(filepath.Dir(path))
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
@@ -46,7 +46,8 @@ func writeAndPublish(path string, mode fs.FileMode, parts [][]byte, publish func
 	return nil
 }
 
-func syncDirectory(path string) error {
+// SyncDirectory makes the names in the directory at path durable.
+func SyncDirectory(path string) error {
 	directory, err := os.Open(path)
 	if err != nil {
 		return err

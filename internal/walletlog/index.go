@@ -24,6 +24,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"voltra.dev/voltra/internal/statefile"
 	"voltra.dev/voltra/internal/walletstate"
 )
 
@@ -77,7 +78,7 @@ func openDatabase(path string) (database *bbolt.DB, err error) {
 	var file *os.File
 	defer func() {
 		if isPanicking := database == nil && err == nil; isPanicking && file != nil {
-			_ = closeFile(file) // bbolt panics on a damaged free list after it has locked the file.
+			_ = statefile.CloseFile(file) // bbolt panics on a damaged free list after it has locked the file.
 		}
 	}()
 	openFile := func(path string, flags int, mode os.FileMode) (_ *os.File, err error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"voltra.dev/voltra/internal/atomicfile"
+	"voltra.dev/voltra/internal/statefile"
 	"voltra.dev/voltra/internal/walletstate"
 	"voltra.dev/voltra/payment"
 )
@@ -42,14 +43,14 @@ type Log struct {
 
 // Open locks and reads the log at path, or creates it. It drops a torn tail, and migrates earlier versions.
 func Open(path string, network payment.NetworkID, payer payment.Address) (*Log, walletstate.Content, error) {
-	resolvedPath, err := resolvePath(path)
+	resolvedPath, err := statefile.ResolvePath(path)
 	if err != nil {
 		return nil, walletstate.Content{}, fmt.Errorf("wallet %s: %w", path, err)
 	}
 	path = resolvedPath
 	// The lock has its own file, because Rewrite replaces the log.
 	account := owner{network, payer}
-	l := &Log{path: path, account: account, index: saleIndex{path: path + IndexSuffix, account: account}, lock: flock.New(path + ".lock")}
+	l := &Log{path: path, account: account, index: saleIndex{path: path + IndexSuffix, account: account}, lock: flock.New(path + statefile.LockSuffix)}
 	if isLocked, err := l.lock.TryLock(); err != nil {
 		return nil, walletstate.Content{}, fmt.Errorf("lock wallet: %w", err)
 	} else if !isLocked {
@@ -58,7 +59,7 @@ func Open(path string, network payment.NetworkID, payer payment.Address) (*Log, 
 	content, err := l.loadContent()
 	if err != nil {
 		if l.file != nil {
-			err = errors.Join(err, closeFile(l.file))
+			err = errors.Join(err, statefile.CloseFile(l.file))
 		}
 		return nil, walletstate.Content{}, errors.Join(fmt.Errorf("wallet %s: %w", path, err), l.index.closeFile(), l.lock.Unlock())
 	}
@@ -149,7 +150,7 @@ func (l *Log) Sync() error {
 
 func (l *Log) syncFile() error {
 	l.syncedSize = l.appendedSize.Load()
-	if err := l.recordFailure(errors.Join(l.file.Sync(), l.checkPath())); err != nil {
+	if err := l.recordFailure(errors.Join(l.file.Sync(), statefile.CheckPath(l.file, l.path))); err != nil {
 		return err
 	}
 	_, err := l.file.WriteAt(l.encodeHeader(), 0)
@@ -182,7 +183,7 @@ func (l *Log) replaceFile(content walletstate.Content) error {
 	l.syncedSize = uint64(len(encoded))
 	l.appendedSize.Store(l.syncedSize)
 	if l.file != nil {
-		if err := closeFile(l.file); err != nil {
+		if err := statefile.CloseFile(l.file); err != nil {
 			return err
 		}
 	}
@@ -194,5 +195,5 @@ func (l *Log) replaceFile(content walletstate.Content) error {
 
 // Close syncs the records and then the header, and releases the lock.
 func (l *Log) Close() error {
-	return errors.Join(l.Sync(), l.file.Sync(), closeFile(l.file), l.index.closeFile(), l.lock.Unlock())
+	return errors.Join(l.Sync(), l.file.Sync(), statefile.CloseFile(l.file), l.index.closeFile(), l.lock.Unlock())
 }
