@@ -81,12 +81,17 @@ func (n *Network) getValidatorCount() int {
 // which otherwise trusts the keys of the genesis again. It holds no proof, so protect it like the genesis file.
 func (n *Network) EncodeState() []byte { return n.state.Load().Encode() }
 
-// RestoreState continues from a result of EncodeState of either SDK, unless n has a later configuration.
+// RestoreState continues from a result of EncodeState of either SDK, unless n has a later configuration, or has confirmed the same one later.
+// So if several processes share a stored state, each restores it under a lock before it stores its own.
 func (n *Network) RestoreState(encoded []byte) error {
 	return n.replaceAnchor(func(current trust.Anchor) (trust.Anchor, error) {
 		restored, err := current.DecodeAnchor(encoded)
-		if err != nil || restored.GetLatest().Number < current.GetLatest().Number {
+		if err != nil {
 			return current, err
+		}
+		number := current.GetLatest().Number
+		if restored.GetLatest().Number < number || number > 0 && restored.GetLatest().Number == number && restored.ConfirmedAt.Before(current.ConfirmedAt) {
+			return current, nil
 		}
 		return restored, nil
 	})

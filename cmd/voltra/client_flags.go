@@ -130,11 +130,7 @@ func (f *clientFlags) runSession(command *cobra.Command, run func(clientSession)
 		return cli.ExitError{Code: cli.ExitUsage, Err: err}
 	}
 	defer sdk.Close()
-	defer func(loadedState []byte) {
-		if err := f.saveState(network, loadedState); err != nil { // The exit code must remain that of the payment.
-			command.PrintErrf("warning: --network-state is not saved: %v\n", err)
-		}
-	}(network.EncodeState())
+	defer f.startSavingState(command, network)()
 	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 	defer cancel()
 	return run(clientSession{Client: sdk, ctx: ctx, network: network})
