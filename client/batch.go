@@ -145,7 +145,7 @@ func (g *paymentGroup) getResumeDelay(leader *submission) (delay time.Duration, 
 
 func (m *groupMember) finishCall(ctx context.Context, result Result, err error) BatchResult {
 	if err == nil {
-		err = m.client.checkRepeat(ctx, m.sale, &result)
+		err = m.client.checkPaidWithTime(ctx, m.sale, &m.signed.Payment, &result)
 	}
 	return BatchResult{result, err}
 }

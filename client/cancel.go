@@ -19,6 +19,7 @@ func NewReference() (payment.Reference, payment.Secret) {
 //
 // A shop passes its sale as expected. Without it, nil does not mean that the sale is paid: the payer
 // chooses the payee and the amount. If the payment differs, the error is ErrSaleMismatch and nothing is sent.
+// A reusable request also needs the start of its sale, or a final payment gives ErrSaleNotBegun.
 //
 // The outcome stays unknown while an earlier sequence number of the payer is unspent. A payer that
 // has a Wallet calls Wallet.Cancel instead.

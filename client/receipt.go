@@ -13,13 +13,17 @@ import (
 )
 
 // VerifyReceipt checks offline that fields match expected and that proof shows the payment as final.
-// It returns the checkpoint that applied the payment. The error matches ErrSaleMismatch or ErrUnproven.
+// It returns the checkpoint that applied the payment. The error matches ErrSaleMismatch or ErrUnproven, or with a SaleStart ErrRepeat.
 // If the validators had changed before that checkpoint, n needs those changes: see Client.FetchUpdates.
 func (n *Network) VerifyReceipt(fields *payment.Payment, proof *payment.Receipt, expected Sale) (payment.Checkpoint, error) {
 	if err := expected.checkPayment(fields); err != nil {
 		return payment.Checkpoint{}, err
 	}
-	return n.verifyReceipt(fields.ComputeID(n.GetID()), proof, expected)
+	checkpoint, err := n.verifyReceipt(fields.ComputeID(n.GetID()), proof, expected)
+	if err == nil && expected.start != nil {
+		err = expected.checkPaid(fields, &Result{Epoch: checkpoint.Number})
+	}
+	return checkpoint, err
 }
 
 // VerifyReceiptByID is VerifyReceipt for a caller that has only the payment ID. It shows nothing about the payee or the amount.

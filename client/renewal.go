@@ -17,9 +17,8 @@ var ErrRequestPaid = errors.New("the request is paid")
 // device of the payer would pay again. So it first waits until no checkpoint can add a payment of previous, about 8 s after its expiry.
 // It fails unless every gateway has searched all checkpoints that can hold one, so one honest gateway suffices.
 // A request without LastEpoch has no first such checkpoint, and wallets ask before they pay its renewal from a second file.
+// Without a deadline of ctx, the wait and the search each get Config.Timeout.
 func (c *Client) RenewRequest(ctx context.Context, previous payment.Request, lifetime time.Duration) (payment.Request, error) {
-	ctx, cancel := c.limitContext(ctx)
-	defer cancel()
 	switch {
 	case !ExpectRequest(previous).isIndexed():
 		return payment.Request{}, errUnindexedSale
@@ -49,11 +48,14 @@ func (c *Client) CheckReference(ctx context.Context, sale Sale) error {
 	if !sale.isIndexed() {
 		return errUnindexedSale
 	}
+	sale.needsStart = false // Any payment of a reusable request has used its reference.
 	return c.checkUnpaid(ctx, sale, payment.EpochRange{})
 }
 
 // awaitRequestClosed returns the newest certified checkpoint once the time of its predecessor is after expiresAt. By R11, no later one has such a payment.
 func (c *Client) awaitRequestClosed(ctx context.Context, expiresAt uint64) (uint64, error) {
+	ctx, cancel := c.limitContext(ctx)
+	defer cancel()
 	for ; ctx.Err() == nil; sleepFor(ctx, pollInterval) {
 		latest, err := c.fetchHeader(ctx, nil)
 		if err != nil {
@@ -72,13 +74,22 @@ func (c *Client) awaitRequestClosed(ctx context.Context, expiresAt uint64) (uint
 func (c *Client) checkUnpaid(ctx context.Context, sale Sale, payable payment.EpochRange) (failure error) {
 	ctx, cancel := c.limitContext(ctx)
 	defer cancel()
-	r := saleReader{client: c, sale: sale}
+	r, query := saleReader{client: c, sale: sale}, saleQuery{asksForProof: true, limit: 1, requiredEpochs: payable}
+	if query.selectAmounts(sale); sale.start != nil {
+		query.minEpoch = sale.start.getFirstEpoch()
+	}
 	for answer := range queryWithFanout(ctx, c, len(c.config.Gateways), func(gateway string) (*reportedPayment, error) {
-		reported, err := r.fetchPayments(ctx, gateway, saleQuery{asksForProof: true, limit: 1, hasOtherAmounts: sale.minAmount != 0, requiredEpochs: payable})
+		reported, err := r.fetchPayments(ctx, gateway, query)
 		if len(reported) == 0 {
 			return nil, err
 		}
-		return &reported[0], r.verifyPacedClaim(ctx, &reported[0])
+		claim := &reported[0]
+		if err := r.verifyPacedClaim(ctx, claim); err != nil {
+			return nil, err
+		} else if mismatch := sale.checkPaid(&claim.Payment, &claim.Result); mismatch != nil {
+			return nil, fmt.Errorf("it has ignored the selection of the query: %s", mismatch.Error()) // That payment can hide one of the sale.
+		}
+		return claim, nil
 	}) {
 		if answer.err != nil {
 			failure = fmt.Errorf("a gateway has not listed the payments of the request: %w", answer.err)

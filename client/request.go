@@ -17,6 +17,7 @@ import (
 type reply struct {
 	answer     failover.Answer
 	response   payment.Response
+	receivedAt time.Time // of response
 	evidence   Evidence
 	voidStatus payment.Status // as in Result
 	err        error          // set unless the answer is verified
@@ -68,6 +69,7 @@ func (s *submission) runRequest(request failover.Request, hasDeclined bool) {
 
 	if isOpen && result.answer.Kind == failover.AnswerUnproven {
 		if proven, isProven := s.proveByReceipt(ctx, gateway, &result.response); isProven {
+			proven.receivedAt = result.receivedAt
 			s.recordReply(request, &proven)
 		}
 	}
@@ -210,7 +212,7 @@ func (s *submission) classifyResponse(ctx context.Context, attestors attestorOrd
 	if err != nil {
 		return reply{answer: failover.Answer{Kind: failover.AnswerFailed}, err: err}
 	}
-	result := reply{answer: failover.Answer{Kind: failover.AnswerVerified}, response: response}
+	result := reply{answer: failover.Answer{Kind: failover.AnswerVerified}, response: response, receivedAt: time.Now()}
 	switch {
 	case response.Status == payment.StatusPending:
 		result.answer.Kind, result.err = failover.AnswerPending, describePending(&response)
@@ -262,7 +264,7 @@ func (s *submission) applyReply(now time.Time, request failover.Request, result 
 	case result.answer.Kind == failover.AnswerVerified:
 		s.result.setOutcome(&result.response, result.evidence, gateway)
 		s.result.voidStatus = result.voidStatus
-		s.result.setRepeat(&result.response, s.sale, s.startTime, now)
+		s.result.setRepeat(&result.response, s.startTime, result.receivedAt)
 	case errors.Is(result.err, payment.ErrInvalidSignature):
 		s.cause = result.err
 	case rankCause(result.err) >= rankCause(s.cause):
@@ -277,17 +279,15 @@ func (r *Result) setOutcome(response *payment.Response, evidence Evidence, gatew
 	}
 }
 
-// setRepeat marks a paid result whose payment precedes the start of sale, or else startTime. The age needs no agreement of the clocks.
-func (r *Result) setRepeat(response *payment.Response, sale Sale, startTime, now time.Time) {
+// setRepeat marks a duplicate, and a payment that the gateway dates before startTime. The age needs no agreement of the clocks.
+// Sale.checkPaid overrides the mark in a begun sale.
+func (r *Result) setRepeat(response *payment.Response, startTime, receivedAt time.Time) {
 	isCertain := r.Status == payment.StatusDuplicate
-	if sale.start != nil { // The duplicate of a later payment is this sale's own.
-		startTime, isCertain = sale.start.BeganAt, false
-	}
 	paidAt, tolerance := response.FinalAt, maxClockOffset
 	if response.AgeMillis > 0 {
-		paidAt, tolerance = time.UnixMilli(now.UnixMilli()-int64(min(response.AgeMillis, uint64(now.UnixMilli())))), time.Millisecond
+		paidAt, tolerance = time.UnixMilli(receivedAt.UnixMilli()-int64(min(response.AgeMillis, uint64(receivedAt.UnixMilli())))), time.Millisecond
 	}
-	if isCertain || r.Status.IsPaid() && !paidAt.IsZero() && startTime.Sub(paidAt) > tolerance {
+	if isCertain || r.Status.IsPaid() && (response.IsRepeat || !paidAt.IsZero() && startTime.Sub(paidAt) > tolerance) {
 		r.IsRepeat, r.IsRepeatVerified, r.PaidAt = true, isCertain && r.Evidence != EvidenceTrust, paidAt.UTC()
 	}
 	if r.Status == payment.StatusDuplicate && response.FirstPaymentID != nil {

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"voltra.dev/voltra/payment"
 )
 
-// ErrSaleNotBegun means that the Sale of a reusable request lacks Sale.WithStart, so that any earlier payment would pay it. Nothing was sent.
+// ErrSaleNotBegun means that the Sale of a reusable request lacks Sale.WithStart, so that any earlier payment would pay it.
+// Only a cancellation is sent without a start. It returns this error if the payment is final.
 var ErrSaleNotBegun = errors.New("the request is reusable, so each sale must be begun before the customer pays")
 
 // Sale is what a shop expects a payment to be. The zero Sale matches no payment.
@@ -53,6 +55,21 @@ func (s Sale) isIndexed() bool { return s.amount != 0 && s.reference != payment.
 
 func (s Sale) acceptsAmount(amount uint64) bool {
 	return amount == s.amount || s.minAmount != 0 && amount >= s.minAmount
+}
+
+// checkPaid is the only decision whether a paid request pays the sale. The evidence of result must have passed selectAttestations.
+// With a start, the proven epoch replaces a gateway's claim of a repeat in result.
+func (s Sale) checkPaid(fields *payment.Payment, result *Result) error {
+	if s.start != nil {
+		result.IsRepeat, result.PaidAt = result.Epoch < s.start.getFirstEpoch(), time.Time{}
+		if result.IsRepeatVerified = result.IsRepeat && result.Evidence != EvidenceTrust; result.IsRepeat {
+			return ErrRepeat
+		}
+	}
+	if s.needsStart {
+		return fmt.Errorf("payment %s is final, but can be that of an earlier sale: %w", result.PaymentID, ErrSaleNotBegun)
+	}
+	return s.checkPayment(fields)
 }
 
 func (s Sale) checkPayment(fields *payment.Payment) error {

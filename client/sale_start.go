@@ -94,17 +94,15 @@ func (s Sale) selectAttestations(claimedEpoch uint64, attestations []payment.Att
 	return slices.DeleteFunc(attestations, func(attestation payment.Attestation) bool { return attestation.Epoch < minEpoch })
 }
 
-// checkRepeat marks result and returns ErrRepeat if its payment precedes the start of sale. Its evidence must have passed selectAttestations.
-func (c *Client) checkRepeat(ctx context.Context, sale Sale, result *Result) error {
-	start := sale.start
-	if start == nil || result.Epoch >= start.getFirstEpoch() {
-		return nil
+// checkPaidWithTime is Sale.checkPaid, and adds the certified time to a payment that precedes the start.
+func (c *Client) checkPaidWithTime(ctx context.Context, sale Sale, fields *payment.Payment, result *Result) error {
+	if err := sale.checkPaid(fields, result); !errors.Is(err, ErrRepeat) {
+		return err
 	}
-	result.IsRepeat, result.IsRepeatVerified, result.PaidAt = true, result.Evidence != EvidenceTrust, time.Time{}
 	ctx, cancel := context.WithTimeout(ctx, failover.WaitSlice)
 	defer cancel()
 	// An epoch is open until the checkpoint before it is applied. The repeat holds without that time too.
-	if header, err := c.fetchHeader(ctx, new(min(max(result.Epoch, 1)-1, start.Checkpoint))); err == nil {
+	if header, err := c.fetchHeader(ctx, new(min(max(result.Epoch, 1)-1, sale.start.Checkpoint))); err == nil {
 		result.PaidAt = time.UnixMilli(int64(header.TimeMillis)).UTC()
 	}
 	return fmt.Errorf("%w: it %s", ErrRepeat, describeEarlierPayment(result.PaidAt))

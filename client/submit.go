@@ -36,6 +36,7 @@ type Result struct {
 	ContestedAt time.Time `json:"contested_at,omitzero"`
 	// IsRepeat means that the request was paid before this call, or before the SaleStart if there is one.
 	// It is the gateway's claim unless IsRepeatVerified, which takes a SaleStart, payment.StatusDuplicate or the wallet file.
+	// With a SaleStart, no claim sets it.
 	IsRepeat         bool `json:"repeat,omitempty"`
 	IsRepeatVerified bool `json:"repeat_verified,omitempty"`
 	// PaidAt is the time of the first payment of a repeat, or zero. Only a SaleStart verifies it, to a few seconds.
@@ -117,7 +118,7 @@ func (s *submission) runUntilOutcome(ctx context.Context, expected Sale) (Result
 	s.sale = expected
 	result, err := s.awaitOutcome(ctx)
 	if err == nil {
-		err = s.client.checkRepeat(ctx, expected, &result)
+		err = s.client.checkPaidWithTime(ctx, expected, &s.signed.Payment, &result)
 	}
 	return result, err
 }

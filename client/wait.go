@@ -234,7 +234,7 @@ func (w *saleWait) askGateway(ctx context.Context, gateway int, delay time.Durat
 		if err := w.verifyPacedClaim(requestContext, &claim); err != nil {
 			return false, err
 		}
-		paysSale := w.client.checkRepeat(requestContext, w.sale, &claim.Result) == nil && w.sale.acceptsAmount(claim.Payment.Amount)
+		paysSale := w.client.checkPaidWithTime(requestContext, w.sale, &claim.Payment, &claim.Result) == nil
 		if err := w.addPayment(gateway, &claim.ReceivedPayment, paysSale); err != nil {
 			return false, err
 		} else if paysSale {
@@ -262,7 +262,10 @@ func (w *saleWait) recordFirstProof(gateway int) {
 func (w *saleWait) buildQuery(asksForProof bool) saleQuery {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	query := saleQuery{asksForProof: asksForProof, hasOtherAmounts: w.sale.minAmount != 0 || len(w.unmatched) < payment.MaxSalePayments, wait: failover.WaitSlice, limit: payment.MaxSalePayments}
+	query := saleQuery{asksForProof: asksForProof, hasOtherAmounts: true, wait: failover.WaitSlice, limit: payment.MaxSalePayments}
+	if len(w.unmatched) >= payment.MaxSalePayments { // Further ones could hide a payment of the sale.
+		query.selectAmounts(w.sale)
+	}
 	for _, known := range slices.Concat(w.received, w.unmatched) {
 		query.knownIDs = append(query.knownIDs, known.PaymentID.String())
 	}

@@ -40,10 +40,15 @@ type saleQuery struct {
 	asksForProof, hasOtherAmounts bool
 	wait                          time.Duration
 	knownIDs                      []string
-	minEpoch                      uint64
+	minEpoch, minAmount           uint64
 	limit                         int
 	// requiredEpochs, unless it is zero, makes an empty list an error if the gateway has not searched those checkpoints.
 	requiredEpochs payment.EpochRange
+}
+
+// selectAmounts restricts the query to the amounts that pay sale.
+func (q *saleQuery) selectAmounts(sale Sale) {
+	q.hasOtherAmounts, q.minAmount = sale.minAmount != 0, sale.minAmount
 }
 
 // verifyPacedClaim is verifyClaim. Once a gateway has sent invalid attestations, all waits check its claims one at a time, and pause after a failure.
@@ -94,6 +99,9 @@ func (r *saleReader) fetchPayments(ctx context.Context, baseURL string, query sa
 	c := r.client
 	target := fmt.Sprintf("%s/v1/sales/%s/%s?amount=%d&wait_ms=%d&other_amounts=%t&min_epoch=%d&limit=%d",
 		baseURL, r.sale.payee, r.sale.reference, r.sale.amount, query.wait.Milliseconds(), query.hasOtherAmounts, query.minEpoch, query.limit)
+	if query.minAmount != 0 {
+		target += fmt.Sprintf("&min_amount=%d", query.minAmount)
+	}
 	if len(query.knownIDs) > 0 {
 		target += "&known=" + strings.Join(query.knownIDs, ",")
 	}
@@ -140,7 +148,7 @@ func (r *saleReader) fetchPayments(ctx context.Context, baseURL string, query sa
 		if slices.Contains(query.knownIDs, result.PaymentID.String()) {
 			return nil, fmt.Errorf("response repeats the known payment %s", result.PaymentID)
 		}
-		result.setRepeat(&payment.Response{AgeMillis: claim.AgeMillis}, r.sale, r.startTime, time.Now())
+		result.setRepeat(&payment.Response{AgeMillis: claim.AgeMillis, IsRepeat: claim.IsRepeat}, r.startTime, time.Now())
 		reported = append(reported, reportedPayment{ReceivedPayment{result, fields}, claim.Attestations, attestors})
 	}
 	return reported, nil

@@ -27,6 +27,7 @@ type Response struct {
 	FirstPaymentID *ID       `json:"first_payment_id,omitempty" doc:"The payment that has paid the request, if the status is duplicate"`
 	FinalAt        time.Time `json:"final_at,omitzero" required:"false" doc:"When the request was paid, if that was before this call"`
 	AgeMillis      uint64    `json:"age_ms,omitempty" doc:"The time since the request was paid, by the gateway's clock"`
+	IsRepeat       bool      `json:"repeat,omitempty" doc:"The request was paid earlier, at a time that this validator does not know"`
 }
 
 // Rival is the final payment or void that has spent the coin of a refused payment. The client adds its own payer
@@ -113,6 +114,9 @@ func (r *Response) AppendJSON(buffer []byte) []byte {
 	}
 	if r.AgeMillis != 0 {
 		buffer = strconv.AppendUint(append(buffer, `,"age_ms":`...), r.AgeMillis, 10)
+	}
+	if r.IsRepeat {
+		buffer = append(buffer, `,"repeat":true`...)
 	}
 	return append(buffer, '}')
 }

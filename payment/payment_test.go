@@ -175,7 +175,7 @@ func BenchmarkCodec(b *testing.B) {
 }
 
 func TestResponseJSONMatchesEncodingJSON(t *testing.T) {
-	full := Response{PaymentID: ID{1}, Status: StatusRefused, Reason: ReasonExpired, Epoch: 1 << 63, IsContested: true, IsBehindGap: true, IsForgotten: true, Sequence: new(uint64(0)), FirstPaymentID: &ID{7}, FinalAt: time.UnixMilli(1893456000120).UTC(), AgeMillis: 9, Attestations: []byte{0xfb, 0xff}, Rival: &Rival{}}
+	full := Response{PaymentID: ID{1}, Status: StatusRefused, Reason: ReasonExpired, Epoch: 1 << 63, IsContested: true, IsBehindGap: true, IsForgotten: true, IsRepeat: true, Sequence: new(uint64(0)), FirstPaymentID: &ID{7}, FinalAt: time.UnixMilli(1893456000120).UTC(), AgeMillis: 9, Attestations: []byte{0xfb, 0xff}, Rival: &Rival{}}
 	for field, value := range reflect.ValueOf(full).Fields() {
 		if value.IsZero() {
 			t.Errorf("the example lacks the field %s", field.Name)

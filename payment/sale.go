@@ -11,6 +11,7 @@ type SalePayment struct {
 	Epoch        uint64  `json:"epoch" doc:"Number of a checkpoint whose snapshot holds the payment"`
 	Attestations []byte  `json:"attestations,omitempty" doc:"Signed outcomes of the requested attestors, or a batch certificate if the request has certificate_clock"`
 	AgeMillis    uint64  `json:"age_ms,omitempty" doc:"Unproven. Time since the payment became final"`
+	IsRepeat     bool    `json:"repeat,omitempty" doc:"Unproven. The payment became final earlier, at a time that this validator does not know"`
 	RangedFields
 }
 

@@ -40,6 +40,7 @@ func newPaymentSubmitCommand() *cobra.Command {
 		Short: "Submit a signed payment and verify its outcome",
 		Long: "Submit the signed payment in FILE (- for stdin) and verify its outcome. Repeating the command\n" +
 			"debits the payer once. With --request or --payee, the payment must also match that sale.\n" +
+			"With --new-sale, a repetition after an unknown outcome resumes the same sale.\n" +
 			"A rival or a gateway's decline is reported on stderr at once; an unfunded payment is then refused." + exitCodeHelp + saleMismatchHelp,
 		Example: "  voltra payment submit payment.json --genesis genesis.json --gateway URL --gateway URL --request URI",
 		Args:    cobra.ExactArgs(1),
@@ -49,12 +50,16 @@ func newPaymentSubmitCommand() *cobra.Command {
 				return err
 			}
 			return flags.runPaymentSession(command, arguments[0], func(session clientSession, signed payment.Signed) error {
-				if expected, err = saleStart.beginSale(command, session, expected); err != nil {
+				open, beginSale := flags.locateOpenSale(session, &signed), saleStart.beginSale
+				if saleStart.isNew && saleStart.path == "" {
+					beginSale = open.resumeOrBegin
+				}
+				if expected, err = beginSale(command, session, expected); err != nil {
 					return err
 				}
 				start := time.Now()
-				result, err := session.Submit(session.ctx, &signed, expected)
-				return printOutcome(command, &signed, result, err, start)
+				result, err := session.Submit(command.Context(), &signed, expected) // The client applies --timeout from now on.
+				return open.reportOutcome(command, &signed, result, err, start)
 			})
 		},
 	}

@@ -140,7 +140,7 @@ func renewRequest(command *cobra.Command, flags *clientFlags, uri string, lifeti
 		flags.timeout = client.DefaultTimeout
 	}
 	err = flags.runSession(command, func(session clientSession) error {
-		request, err = session.RenewRequest(session.ctx, request, lifetime)
+		request, err = session.RenewRequest(command.Context(), request, lifetime)
 		return err
 	})
 	return request, err

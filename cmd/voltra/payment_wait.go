@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -62,6 +63,9 @@ func newPaymentWaitCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
+				ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
+				defer cancel()
+				session.ctx = ctx
 				err = printer.waitForSale(session, sale, shouldFollow)
 				if errors.Is(err, client.ErrNoPayment) {
 					return cli.ExitError{Code: cli.ExitUnknown, Err: err}

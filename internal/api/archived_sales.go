@@ -10,7 +10,7 @@ import (
 
 // listArchivedMatches returns the unexpired payments of awaited among the first maxCandidateCount archived ones with its reference.
 // An expired one needs the payee's authorization. A validator without an available archive has none.
-func (s *Server) listArchivedMatches(awaited sale, hasOtherAmounts bool) (matches []payment.Payment) {
+func (s *Server) listArchivedMatches(awaited sale, input *saleInput) (matches []payment.Payment) {
 	_, _ = queryArchive(s, func(served *archive.Archive) (none struct{}, err error) {
 		remainingCount, nowMillis := maxCandidateCount, uint64(time.Now().UnixMilli())
 		for _, covered := range served.GetCoverage().Ranges {
@@ -20,7 +20,7 @@ func (s *Server) listArchivedMatches(awaited sale, hasOtherAmounts bool) (matche
 			}
 			for _, entry := range page.Payments {
 				fields, err := entry.GetFields()
-				if err == nil && fields.Payee == awaited.payee && (hasOtherAmounts || fields.Amount == awaited.amount) && !lane.IsExpired(fields.ExpiresAt, nowMillis) {
+				if err == nil && fields.Payee == awaited.payee && (input.HasOtherAmounts && fields.Amount >= input.MinAmount || fields.Amount == awaited.amount) && !lane.IsExpired(fields.ExpiresAt, nowMillis) {
 					matches = append(matches, *fields)
 				}
 			}

@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"math/bits"
 	"runtime"
+	"slices"
 
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
@@ -41,7 +43,7 @@ const (
 	headFilterBits = 6
 	headCountUnit  = headFilterUnit << headFilterBits
 	// A record is in the bucket of its reference, or in that of its reference and amount once the former has maxSharedDepth
-	// records. So payments of other amounts can neither hide a payment nor slow its query. Such a record has a copy in the bucket of the amount 0.
+	// records. So payments of other amounts can neither hide a payment nor slow its query. Such a record has a copy in the bucket of its amount's bit length.
 	maxSharedDepth = 16
 )
 
@@ -69,8 +71,11 @@ type saleRecord struct {
 
 func getFilterBit(hash uint64) uint32 { return headFilterUnit << (hash >> 32 % headFilterBits) }
 
-func (g *saleGeneration) getOverflowHead(hash, amount uint64) *uint32 {
-	return &g.heads[(hash+amount*(hash|1))>>48%generationBuckets]
+// getMagnitudeKey returns the overflow key of the amounts with bitLength. The key of a single amount is that amount.
+func getMagnitudeKey(bitLength int) uint64 { return ^uint64(bitLength) }
+
+func (g *saleGeneration) getOverflowHead(hash, key uint64) *uint32 {
+	return &g.heads[(hash+key*(hash|1))>>48%generationBuckets]
 }
 
 // prefetchHeads loads into the cache what addPayment reads first for each of hashes.
@@ -96,7 +101,7 @@ func (x *saleIndex) addPayment(hash uint64, added *lane.Payment, number uint64) 
 		newest.addRecord(head, hash, added)
 	} else {
 		newest.addRecord(newest.getOverflowHead(hash, added.Amount), hash, added)
-		newest.addRecord(newest.getOverflowHead(hash, 0), hash, added)
+		newest.addRecord(newest.getOverflowHead(hash, getMagnitudeKey(bits.Len64(added.Amount))), hash, added)
 	}
 }
 
@@ -141,29 +146,52 @@ func (x *saleIndex) startGeneration(baseExpiry uint64) {
 // iterateRecords yields the records with hash and amount, newest first. One in 2^46 records of other references is among them.
 // The amount 0 selects all amounts. A record can be yielded twice.
 func (x *saleIndex) iterateRecords(hash, amount uint64) iter.Seq[saleRecord] {
+	if amount == 0 {
+		return x.iterateFromMagnitude(hash, 0)
+	}
+	return x.iterateBuckets(hash, []uint64{amount}, func(recorded uint64) bool { return recorded == amount })
+}
+
+// iterateFromMagnitude is iterateRecords for the amounts that have at least as many bits as minAmount.
+func (x *saleIndex) iterateFromMagnitude(hash, minAmount uint64) iter.Seq[saleRecord] {
+	keys := make([]uint64, 0, 65)
+	for length := bits.Len64(minAmount); length <= 64; length++ {
+		keys = append(keys, getMagnitudeKey(length))
+	}
+	return x.iterateBuckets(hash, keys, func(recorded uint64) bool { return bits.Len64(recorded) >= bits.Len64(minAmount) })
+}
+
+// iterateBuckets reads the bucket of hash and, if that is full, its overflow buckets with overflowKeys.
+func (x *saleIndex) iterateBuckets(hash uint64, overflowKeys []uint64, isSelected func(amount uint64) bool) iter.Seq[saleRecord] {
 	return func(yield func(saleRecord) bool) {
-		for index := len(x.generations) - 1; index >= 0; index-- {
-			generation := x.generations[index]
-			heads := [2]uint32{1: generation.heads[hash%generationBuckets]}
-			if heads[1]/headCountUnit == maxSharedDepth {
-				heads[0] = *generation.getOverflowHead(hash, amount)
+		var offsets []uint32
+		addBucket := func(head uint32) {
+			if head&getFilterBit(hash) != 0 {
+				offsets = append(offsets, head%headFilterUnit)
 			}
-			for _, head := range heads {
-				if head&getFilterBit(hash) != 0 && !generation.yieldBucket(head, hash, amount, yield) {
-					return
+		}
+		for _, generation := range slices.Backward(x.generations) {
+			head := generation.heads[hash%generationBuckets]
+			if offsets = offsets[:0]; head/headCountUnit == maxSharedDepth {
+				for _, key := range overflowKeys {
+					addBucket(*generation.getOverflowHead(hash, key))
 				}
+			}
+			if addBucket(head); len(offsets) > 0 && !generation.yieldBuckets(offsets, hash, isSelected, yield) {
+				return
 			}
 		}
 	}
 }
 
-func (g *saleGeneration) yieldBucket(head uint32, hash, amount uint64, yield func(saleRecord) bool) bool {
-	for next := head % headFilterUnit; next != 0; {
+// yieldBuckets merges the buckets whose newest records are at offsets, each plus 1. It overwrites offsets.
+func (g *saleGeneration) yieldBuckets(offsets []uint32, hash uint64, isSelected func(amount uint64) bool, yield func(saleRecord) bool) bool {
+	for next := slices.Max(offsets); next != 0; next = slices.Max(offsets) {
 		header, fields := binary.LittleEndian.Uint64(g.records[next-1:]), g.records[next-1+recordHeaderSize:]
-		if next = uint32(header); header>>32 != hash>>32 {
+		if offsets[slices.Index(offsets, next)] = uint32(header); header>>32 != hash>>32 {
 			continue
 		}
-		if recorded, _ := binary.Uvarint(fields); (amount == 0 || recorded == amount) && !yield(g.decodeFields(fields)) {
+		if recorded, _ := binary.Uvarint(fields); isSelected(recorded) && !yield(g.decodeFields(fields)) {
 			return false
 		}
 	}

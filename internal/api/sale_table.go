@@ -23,22 +23,33 @@ const (
 	maxLiveMatches = 2
 	// A wait keeps the newest maxFinalMatches payments, which leaves a full response beside one of known payments.
 	maxFinalMatches = 2 * payment.MaxSalePayments
+	// maxSkippedMatches bounds the payments below a minimum amount that a search reads. Each is over half of that minimum.
+	maxSkippedMatches = 4096
 	// waitFilterLength is over ten times the open sales of a gateway in a large network at peak load.
 	waitFilterLength = 1024
 )
 
 // sale is what a till waits for. The amount is part of it, so that nobody can hide a payment behind smaller ones.
-// The amount 0 selects the final payments of every amount.
+// The amount 0 selects the final payments of every amount from minAmount on.
 type sale struct {
 	payee     payment.Address
 	reference payment.Reference
 	amount    uint64
+	minAmount uint64
+}
+
+// omitMinAmount returns the key of the waits that differ from s only in minAmount.
+func (s sale) omitMinAmount() sale {
+	s.minAmount = 0
+	return s
 }
 
 // saleWait is shared by all open requests for one sale, so their number adds nothing to the work for a payment.
 // saleTable.mutex guards it.
 type saleWait struct {
 	requestCount int
+	// skippedCount counts the indexed payments below minAmount. It is constant after addWait.
+	skippedCount int
 	saleMatches
 }
 
@@ -57,7 +68,7 @@ type saleTable struct {
 	areWaitsDisabled atomic.Bool
 
 	mutex sync.Mutex
-	waits map[sale]*saleWait
+	waits map[sale]map[uint64]*saleWait // by omitMinAmount, then by minAmount
 	// waitFilter counts the keys of waits by hashReference, which saves most payments their lookups.
 	waitFilter      [waitFilterLength]uint32
 	finals, applied saleIndex
@@ -70,7 +81,7 @@ type saleTable struct {
 
 func newSaleTable() *saleTable {
 	return &saleTable{
-		seed: maphash.MakeSeed(), waits: map[sale]*saleWait{},
+		seed: maphash.MakeSeed(), waits: map[sale]map[uint64]*saleWait{},
 		finals: saleIndex{maxGenerationCount: finalGenerationCount}, applied: saleIndex{maxGenerationCount: appliedGenerationCount},
 		restored: saleIndex{maxGenerationCount: math.MaxInt},
 	}
@@ -80,10 +91,14 @@ func newSaleTable() *saleTable {
 func (t *saleTable) addWait(awaited sale) *saleWait {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	wait := t.waits[awaited]
+	key := awaited.omitMinAmount()
+	if t.waits[key] == nil {
+		t.waits[key] = map[uint64]*saleWait{}
+	}
+	wait := t.waits[key][awaited.minAmount]
 	if wait == nil {
 		wait = &saleWait{saleMatches: saleMatches{changed: make(chan struct{})}}
-		t.waits[awaited] = wait
+		t.waits[key][awaited.minAmount] = wait
 		*t.getFilterCount(t.hashReference(awaited))++
 		t.addIndexedMatches(wait, awaited, &t.finals)
 		t.addIndexedMatches(wait, awaited, &t.applied)
@@ -96,9 +111,16 @@ func (t *saleTable) addWait(awaited sale) *saleWait {
 }
 
 func (t *saleTable) addIndexedMatches(wait *saleWait, awaited sale, index *saleIndex) {
-	for record := range index.iterateRecords(t.hashReference(awaited), awaited.amount) {
-		if t.keys == nil || len(wait.final) == maxFinalMatches {
+	records := index.iterateRecords(t.hashReference(awaited), awaited.amount)
+	if awaited.minAmount != 0 {
+		records = index.iterateFromMagnitude(t.hashReference(awaited), awaited.minAmount)
+	}
+	for record := range records {
+		if t.keys == nil || len(wait.final) == maxFinalMatches || wait.skippedCount == maxSkippedMatches {
 			return
+		} else if record.Amount < awaited.minAmount {
+			wait.skippedCount++
+			continue
 		}
 		if record.payerIndex != lane.NoIndex {
 			record.Payer = t.keys.GetKey(record.payerIndex)
@@ -132,7 +154,10 @@ func (t *saleTable) removeWait(awaited sale, wait *saleWait) {
 	defer t.mutex.Unlock()
 	t.waitCount.Add(-1)
 	if wait.requestCount--; wait.requestCount == 0 {
-		delete(t.waits, awaited)
+		key := awaited.omitMinAmount()
+		if delete(t.waits[key], awaited.minAmount); len(t.waits[key]) == 0 {
+			delete(t.waits, key)
+		}
 		*t.getFilterCount(t.hashReference(awaited))--
 	}
 }
@@ -186,10 +211,14 @@ func (t *saleTable) matchBlock(block []*lane.Payment, index *saleIndex, number u
 }
 
 func (t *saleTable) matchWaits(matched *lane.Payment, isFinal bool) {
-	if wait := t.waits[sale{payee: matched.Payee, reference: matched.Reference}]; wait != nil && isFinal {
-		wait.addMatch(&matched.Payment, true)
+	if isFinal {
+		for minAmount, wait := range t.waits[sale{payee: matched.Payee, reference: matched.Reference}] {
+			if matched.Amount >= minAmount {
+				wait.addMatch(&matched.Payment, true)
+			}
+		}
 	}
-	if wait := t.waits[sale{payee: matched.Payee, reference: matched.Reference, amount: matched.Amount}]; wait != nil {
+	if wait := t.waits[sale{payee: matched.Payee, reference: matched.Reference, amount: matched.Amount}][0]; wait != nil {
 		wait.addMatch(&matched.Payment, isFinal)
 	}
 }
@@ -286,9 +315,11 @@ func (s *Server) SetSaleWaitsEnabled(isEnabled bool) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, wait := range t.waits {
-		close(wait.changed)
-		wait.changed = make(chan struct{})
+	for _, waits := range t.waits {
+		for _, wait := range waits {
+			close(wait.changed)
+			wait.changed = make(chan struct{})
+		}
 	}
 }
 

@@ -33,7 +33,8 @@ type saleInput struct {
 	MinEpoch         uint64   `query:"min_epoch" doc:"Leave out the payments of earlier epochs"`
 	Limit            int      `query:"limit" minimum:"1" maximum:"16" default:"16" doc:"The most payments to return; the newest are chosen"`
 
-	HasOtherAmounts bool `query:"other_amounts" doc:"Also return the payments with this payee and reference and another amount"`
+	HasOtherAmounts bool   `query:"other_amounts" doc:"Also return the payments with this payee and reference and another amount"`
+	MinAmount       uint64 `query:"min_amount" doc:"Leave out the other amounts below this one, in minor units"`
 }
 
 // saleQuery is one request for the payments of a sale.
@@ -121,16 +122,17 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 	wait := s.sales.addWait(query.sale)
 	defer s.sales.removeWait(query.sale, wait)
 	anyAmountWait := &saleWait{}
-	if anyAmount := (sale{payee: query.sale.payee, reference: query.sale.reference}); input.HasOtherAmounts {
+	if anyAmount := (sale{payee: query.sale.payee, reference: query.sale.reference, minAmount: input.MinAmount}); input.HasOtherAmounts {
 		anyAmountWait = s.sales.addWait(anyAmount)
 		defer s.sales.removeWait(anyAmount, anyAmountWait)
 	}
 	if len(s.sales.getMatches(wait).final) == 0 {
-		query.addMatches(nil, s.listArchivedMatches(query.sale, input.HasOtherAmounts))
+		query.addMatches(nil, s.listArchivedMatches(query.sale, input))
 	}
 	query.awaitPayments(ctx, wait, anyAmountWait)
 	response := payment.SaleResponse{Payments: []payment.SalePayment{}}
-	if indexed := (payment.EpochRange{First: s.sales.getIndexedEpochs().First, Last: indexedBefore.Last}); indexed.First > 0 && indexed.First <= indexed.Last && !query.hasForgottenMatch {
+	isComplete := !query.hasForgottenMatch && anyAmountWait.skippedCount < maxSkippedMatches
+	if indexed := (payment.EpochRange{First: s.sales.getIndexedEpochs().First, Last: indexedBefore.Last}); indexed.First > 0 && indexed.First <= indexed.Last && isComplete {
 		response.IndexedEpochs = indexed
 	}
 	for _, candidate := range query.candidates {

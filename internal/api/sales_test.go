@@ -147,6 +147,40 @@ func TestPaymentsOfOtherAmountsHideNoPayment(t *testing.T) {
 	require.Equal(t, paid.ID, f.listSalePayments(t, testSalePath+"&other_amounts=true")[0])
 }
 
+// KB1510.
+func TestPaymentsBelowTheMinimumHideNoPaymentWithATip(t *testing.T) {
+	const path = "&other_amounts=true&min_amount=350"
+	for _, earlierCount := range []uint32{0, 100} { // With 100, the payments with a tip are in overflow buckets.
+		synctest.Test(t, func(t *testing.T) {
+			f := newSaleFixture()
+			addPayments := func(count uint32, amount uint64) (id payment.ID) {
+				for index := range count {
+					paid := newSalePayment(2*index, sale{payee: testSale.payee, reference: testSale.reference, amount: amount})
+					f.finalizePayments(paid)
+					id = paid.ID
+				}
+				return id
+			}
+			open := f.startRequest("GET", testSalePath+path+"&wait_ms=5000", nil)
+			synctest.Wait()
+			addPayments(earlierCount, 349)
+			expected := []payment.ID{addPayments(1, 400)}
+			require.Equal(t, expected[0], decodeBody[payment.SaleResponse](t, <-open, 200).Payments[0].PaymentID)
+			expected = slices.Insert(expected, 0, addPayments(1, 1<<40))
+			expected = slices.Insert(expected, 0, addPayments(1, 351))
+			addPayments(100, 348)
+			addPayments(maxSkippedMatches, 1)
+			f.sales.completeCheckpoint(4)
+			require.Equal(t, expected, f.listSalePayments(t, testSalePath+path))
+			require.NotZero(t, decodeBody[payment.SaleResponse](t, f.sendRequest("GET", testSalePath+path, nil), 200).IndexedEpochs)
+
+			addPayments(maxSkippedMatches, 347)
+			require.Zero(t, decodeBody[payment.SaleResponse](t, f.sendRequest("GET", testSalePath+path, nil), 200).IndexedEpochs, "an incomplete search")
+			require.Empty(t, f.sales.waits)
+		})
+	}
+}
+
 func TestReusedRequestShowsItsNewestPayments(t *testing.T) {
 	f := newSaleFixture()
 	shared := f.sales.addWait(testSale)

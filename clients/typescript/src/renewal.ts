@@ -1,6 +1,7 @@
 // The check before a request is renewed. client/renewal.go does the same.
 import type { CheckpointReader } from "./checkpoint.js";
 import { waitMillis } from "./http.js";
+import { decideSale } from "./sale_start.js";
 import type { ClaimVerifier, ReceivedPayment, SaleQuery, SaleReader } from "./wait_request.js";
 
 const POLL_INTERVAL_MILLIS = 250;
@@ -34,9 +35,11 @@ export async function checkUnpaid(gateways: readonly string[], reader: SaleReade
   await Promise.all(gateways.map(async (gateway) => {
     let paid: ReceivedPayment | undefined;
     try {
-      for (const { attestations, ...claim } of await reader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, limit: 1, hasOtherAmounts: reader.sale.minAmount !== undefined, requiredEpochs }, signal)) {
+      for (const { attestations, ...claim } of await reader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, limit: 1, ...reader.selectAmounts(), requiredEpochs }, signal)) {
         await verifier.verifyPacedClaim(claim, attestations, signal);
-        paid = claim;
+        const { result, failure: mismatch } = await decideSale(reader.context, reader.sale, undefined, claim.payment, claim);
+        if (mismatch) throw new Error(`it has ignored the selection of the query: ${mismatch.message}`); // That payment can hide one of the sale.
+        paid = result;
       }
     } catch (cause) {
       failure = new Error(`gateway ${gateway} has not listed the payments of the request`, { cause });

@@ -1,6 +1,8 @@
 // Tells the payments of one sale from earlier payments of the same request. client/sale_start.go does the same.
 import type { Attestation } from "./attestation.js";
 import { CheckpointReader } from "./checkpoint.js";
+import { RepeatError } from "./errors.js";
+import { type Payment, type Sale, checkSale } from "./payment.js";
 import type { Result, SubmissionContext } from "./submission.js";
 
 /** The result of Client.beginSale. Store it, for example as JSON, to resume the sale. */
@@ -30,17 +32,36 @@ export function selectAttestations(start: SaleStart | undefined, claimedEpoch: n
   return attestations.filter(({ epoch }) => epoch >= minEpoch);
 }
 
-/** Returns the time at which a gateway claims that a payment became final, if that precedes sinceMillis. */
-export function findClaimedRepeat(ageMillis: unknown, sinceMillis: number): number | undefined {
-  const paidAtMillis = Math.max(Date.now() - Number(ageMillis), 0);
-  return paidAtMillis < sinceMillis - 1 ? paidAtMillis : undefined;
+/** Returns the mark of a payment that the gateway dates before sinceMillis, or cannot date. decideSale overrides it in a begun sale. */
+export function readClaimedRepeat(claim: { age_ms?: unknown; repeat?: unknown }, sinceMillis: number): Pick<Result, "isRepeat" | "paidAtMillis"> {
+  const paidAtMillis = Math.max(Date.now() - Number(claim.age_ms), 0);
+  return paidAtMillis < sinceMillis - 1 ? { isRepeat: true, paidAtMillis } : { isRepeat: claim.repeat === true };
 }
 
-/** Returns result as a verified repeat if its payment precedes start. The evidence of result must have passed selectAttestations. */
-export async function findRepeat<T extends Result>({ roots, ranking }: SubmissionContext, start: SaleStart | undefined, result: T, signal?: AbortSignal): Promise<T | undefined> {
-  if (!start || result.epoch >= getFirstEpoch(start)) return undefined;
-  const reader = new CheckpointReader(roots, ranking.gateways, TIME_TIMEOUT_MILLIS, signal);
-  // An epoch is open until the checkpoint before it is applied.
-  const header = await reader.getHeader(Math.max(Math.min(result.epoch - 1, start.checkpoint), 0)).catch(() => undefined);
-  return { ...result, isRepeat: true, isRepeatVerified: result.isVerified, paidAtMillis: header?.timeMillis };
+/**
+ * Is the only decision whether a paid request pays sale. The evidence of claimed must have passed selectAttestations.
+ * With a start, the proven epoch replaces a gateway's claim of a repeat. failure is absent if the sale is paid.
+ */
+export async function decideSale<T extends Result>(
+  { roots, ranking }: SubmissionContext, sale: Sale, start: SaleStart | undefined, payment: Payment, claimed: T, signal?: AbortSignal,
+): Promise<{ result: T; failure?: Error }> {
+  const result = { ...claimed };
+  if (start) {
+    result.isRepeat = result.epoch < getFirstEpoch(start);
+    result.isRepeatVerified = result.isRepeat && result.isVerified;
+    delete result.paidAtMillis;
+    if (result.isRepeat) {
+      const reader = new CheckpointReader(roots, ranking.gateways, TIME_TIMEOUT_MILLIS, signal);
+      // An epoch is open until the checkpoint before it is applied.
+      result.paidAtMillis = (await reader.getHeader(Math.max(Math.min(result.epoch - 1, start.checkpoint), 0)).catch(() => undefined))?.timeMillis;
+      return { result, failure: new RepeatError(result) };
+    }
+  }
+  try {
+    checkStart(start, sale);
+    checkSale(payment, sale);
+    return { result };
+  } catch (failure) {
+    return { result, failure: failure as Error };
+  }
 }

@@ -2,14 +2,14 @@ import { type Answer, Attempt, type Verdict } from "./attempt.js";
 import type { Attestors, OutcomeResponse } from "./attestors.js";
 import type { CertifiedRoots } from "./checkpoint.js";
 import type { Claim } from "./configuration.js";
-import { DeclinedError, OutcomeUnknownError, RefusedError, RepeatError, TrustExpiredError } from "./errors.js";
+import { DeclinedError, OutcomeUnknownError, RefusedError, TrustExpiredError } from "./errors.js";
 import { type JsonResponse, NotAGatewayError, checkTimeout, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import type { Network } from "./network.js";
 import { type Sale, type SignedPayment, computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
 import { type NetworkCheck, QUERY_HEDGE_DELAY_MILLIS } from "./query.js";
 import type { Ranking } from "./ranking.js";
 import { type Receipt, verifyInclusion } from "./receipt.js";
-import { type SaleStart, checkStart, findClaimedRepeat, findRepeat } from "./sale_start.js";
+import { type SaleStart, checkStart, decideSale, readClaimedRepeat } from "./sale_start.js";
 import { type LinkMeter, ProofLease } from "./slow_link.js";
 import type { Updater } from "./updates.js";
 import { ZERO_SIGNATURE, formatUnpayableVoid } from "./void.js";
@@ -39,7 +39,7 @@ export interface Result {
   gateway: string;
   /** False only with trustGateways. */
   isVerified: boolean;
-  /** The request was paid before this call, or before its start if it has one. Without isRepeatVerified, that is the gateway's claim. */
+  /** The request was paid before this call, or before its start if it has one. Without isRepeatVerified, that is the gateway's claim, which a start overrides. */
   isRepeat: boolean;
   isRepeatVerified: boolean;
   /** The time of the first payment of a repeat, if it is known. Only a start verifies it, to a few seconds. */
@@ -75,7 +75,7 @@ export interface SubmissionHooks {
   onClaim?(gateway: string, claim?: GatewayClaim): void;
 }
 
-type Outcome = Claim & { reason: string; gateway: string } & Pick<Result, "paidAtMillis" | "firstPaymentId">;
+type Outcome = Claim & { reason: string; gateway: string } & Pick<Result, "isRepeat" | "paidAtMillis" | "firstPaymentId">;
 
 export const DEFAULT_TIMEOUT_MILLIS = 10_000;
 /** After these declines a void turns the decline into a refusal. */
@@ -161,11 +161,9 @@ export class Submission {
     if (status !== "refused") {
       for (const decliner of this.#decliners) ranking.demoteGateway(decliner);
       const [isDuplicate, isVerified] = [status === "duplicate", !trustGateways];
-      // With a start, the duplicate of a later payment is this sale's own.
-      const isCertainRepeat = isDuplicate && !this.options.start;
-      const result = { ...fields, status, isVerified, isRepeat: isCertainRepeat || fields.paidAtMillis !== undefined, isRepeatVerified: isCertainRepeat && isVerified };
-      const repeat = await findRepeat(this.context, this.options.start, result, signal);
-      if (repeat) throw new RepeatError(repeat);
+      const claimed = { ...fields, status, isVerified, isRepeat: isDuplicate || fields.isRepeat, isRepeatVerified: isDuplicate && isVerified };
+      const { result, failure } = await decideSale(this.context, this.sale, this.options.start, this.signed, claimed, signal);
+      if (failure) throw failure;
       return result;
     }
     const clockRemark = reason === "expired" ? this.#clockRemark : "";
@@ -310,10 +308,8 @@ export class Submission {
       return { kind: "failed", detail: "the response is malformed" };
     }
     this.#isOutcomeReported = true;
-    const value: Outcome = { paymentId, status, epoch, reason: sanitizeCode(body.reason), gateway };
+    const value: Outcome = { paymentId, status, epoch, reason: sanitizeCode(body.reason), gateway, ...readClaimedRepeat(body, status === "duplicate" ? Infinity : this.#startMillis) };
     const { start } = this.options;
-    const paidAtMillis = findClaimedRepeat(body.age_ms, start?.beganAtMillis ?? (status === "duplicate" ? Infinity : this.#startMillis));
-    if (paidAtMillis !== undefined) value.paidAtMillis = paidAtMillis;
     if (status === "duplicate" && sanitizeCode(body.first_payment_id)) value.firstPaymentId = sanitizeCode(body.first_payment_id);
     if (value.reason === "expired") this.#recordClock(response);
     if (await attestors.verifyClaim(value, { text: attestations, order }, start, signal)) {

@@ -3,8 +3,8 @@
 import { NoPaymentError } from "./errors.js";
 import { PollSchedule, RejectionError } from "./polls.js";
 import { runWithTimeout, waitMillis } from "./http.js";
-import { type Sale, acceptsAmount } from "./payment.js";
-import { type SaleStart, checkStart, findRepeat, getFirstEpoch } from "./sale_start.js";
+import type { Sale } from "./payment.js";
+import { type SaleStart, checkStart, decideSale, getFirstEpoch } from "./sale_start.js";
 import { ProofLease } from "./slow_link.js";
 import { DEFAULT_TIMEOUT_MILLIS, type SubmissionContext } from "./submission.js";
 import type { Collector } from "./wait_collector.js";
@@ -80,7 +80,7 @@ export class SaleWait {
     private readonly onPayment?: (received: ReceivedPayment) => void,
   ) {
     checkStart(options.start, sale);
-    this.#reader = new SaleReader(context, sale, options.start);
+    this.#reader = new SaleReader(context, sale);
     this.#proofs = new ProofLease(context.link);
     this.#verifier = new ClaimVerifier(context, history.proofQueues, sale, options.start);
   }
@@ -176,8 +176,8 @@ export class SaleWait {
         // Once the wait has its result, a further claim gets neither a request for its receipt nor one for its time.
         const claimSignal = this.#hasResult() ? AbortSignal.abort() : signal;
         await runWithTimeout(SLICE_TIMEOUT_MILLIS, claimSignal, (requestSignal) => this.#verifier.verifyPacedClaim(claim, attestations, requestSignal));
-        const repeat = await findRepeat(this.context, this.options.start, claim, claimSignal);
-        if (!signal.aborted) this.#addPayment(repeat ?? claim, !repeat && acceptsAmount(this.#reader.sale, claim.payment.amount));
+        const { result, failure } = await decideSale(this.context, this.#reader.sale, this.options.start, claim.payment, claim, claimSignal);
+        if (!signal.aborted) this.#addPayment(result, !failure);
       }
     } finally {
       if (this.#hasResult()) this.#completion.abort();
@@ -188,7 +188,8 @@ export class SaleWait {
   /** A reused request can have any number of earlier payments, so the wait asks only for the newest one. */
   #selectPayments(): Partial<SaleQuery> {
     const { start } = this.options;
-    const selection = { knownIds: [...this.#knownIds], hasOtherAmounts: this.#reader.sale.minAmount !== undefined || this.#unmatched.length < MAX_SALE_PAYMENTS };
+    // Further unmatched payments could hide a payment of the sale.
+    const selection = { knownIds: [...this.#knownIds], ...(this.#unmatched.length < MAX_SALE_PAYMENTS ? { hasOtherAmounts: true } : this.#reader.selectAmounts()) };
     if (!start) return selection;
     return this.#unmatched.some(({ isRepeat }) => isRepeat) ? { ...selection, minEpoch: getFirstEpoch(start) } : { ...selection, limit: 1 };
   }

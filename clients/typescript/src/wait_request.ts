@@ -7,7 +7,7 @@ import { type Payment, type Sale, computePaymentId } from "./payment.js";
 import { RejectionError } from "./polls.js";
 import { parseSequenceFields } from "./ranged.js";
 import { type Receipt, verifyInclusion } from "./receipt.js";
-import { type SaleStart, findClaimedRepeat } from "./sale_start.js";
+import { type SaleStart, readClaimedRepeat } from "./sale_start.js";
 import type { Result, SubmissionContext } from "./submission.js";
 import { parseTime, parseUint64 } from "./values.js";
 
@@ -25,6 +25,7 @@ export interface SaleQuery {
   maxWaitMillis: number;
   knownIds?: readonly string[];
   hasOtherAmounts?: boolean;
+  minAmount?: bigint;
   minEpoch?: number;
   limit?: number;
   /** Makes an empty list an error if the gateway has not searched these checkpoints. */
@@ -83,9 +84,14 @@ export class SaleReader {
   readonly sale: Sale;
   readonly #startMillis = Date.now();
 
-  constructor(private readonly context: SubmissionContext, sale: Sale, private readonly start?: SaleStart) {
+  constructor(readonly context: SubmissionContext, sale: Sale) {
     this.sale = { payee: encodeAddress(decodeAddress(sale.payee)), amount: sale.amount || sale.minAmount!, minAmount: sale.minAmount, reference: encodeHex(decodeHex(sale.reference, 16, "reference")) };
     if (typeof this.sale.amount !== "bigint" || this.sale.amount < 1n || /^0+$/.test(sale.reference)) throw new RangeError("a wait requires a bigint amount and a reference that are not zero");
+  }
+
+  /** Returns the parameters that select only the amounts that pay the sale. */
+  selectAmounts(): Pick<SaleQuery, "hasOtherAmounts" | "minAmount"> {
+    return { hasOtherAmounts: this.sale.minAmount !== undefined, minAmount: this.sale.minAmount };
   }
 
   async fetchPayments(gateway: string, query: SaleQuery, signal: AbortSignal, onSlowStart?: () => void): Promise<ReportedPayment[]> {
@@ -93,6 +99,7 @@ export class SaleReader {
     const { asksForProof, maxWaitMillis, knownIds = [], hasOtherAmounts = false, minEpoch = 0, limit = MAX_SALE_PAYMENTS } = query;
     const { payee, reference, amount } = this.sale;
     let path = `/v1/sales/${payee}/${reference}?amount=${amount}&wait_ms=${maxWaitMillis}&other_amounts=${hasOtherAmounts}&min_epoch=${minEpoch}&limit=${limit}`;
+    if (query.minAmount !== undefined) path += `&min_amount=${query.minAmount}`;
     if (knownIds.length > 0) path += `&known=${knownIds.join(",")}`;
     const response = attestors.requestOutcomes(gateway, asksForProof, signal, (suffix) => link.fetchJson(gateway, path + suffix, signal, undefined, onSlowStart));
     // A gateway of another network would hold the request for the whole slice, which can outlast the caller's timeout.
@@ -122,8 +129,7 @@ export class SaleReader {
         throw new Error(`the response lacks the payment_id ${paymentId}`);
       }
       if (knownIds.includes(paymentId)) throw new Error(`the response repeats the known payment ${paymentId}`);
-      const paidAtMillis = findClaimedRepeat(claim.age_ms, this.start?.beganAtMillis ?? this.#startMillis);
-      const repeat = paidAtMillis === undefined ? { isRepeat: false } : { isRepeat: true, paidAtMillis };
+      const repeat = readClaimedRepeat(claim, this.#startMillis);
       return { paymentId, status: "final", epoch, gateway, isVerified: !trustGateways, ...repeat, isRepeatVerified: false, payment, attestations: { text: attestations, order } };
     }));
   }

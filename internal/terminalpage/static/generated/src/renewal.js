@@ -1,4 +1,5 @@
 import { waitMillis } from "./http.js";
+import { decideSale } from "./sale_start.js";
 const POLL_INTERVAL_MILLIS = 250;
 export class RequestPaidError extends Error {
     received;
@@ -27,9 +28,12 @@ export async function checkUnpaid(gateways, reader, verifier, requiredEpochs, si
     await Promise.all(gateways.map(async (gateway) => {
         let paid;
         try {
-            for (const { attestations, ...claim } of await reader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, limit: 1, hasOtherAmounts: reader.sale.minAmount !== undefined, requiredEpochs }, signal)) {
+            for (const { attestations, ...claim } of await reader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, limit: 1, ...reader.selectAmounts(), requiredEpochs }, signal)) {
                 await verifier.verifyPacedClaim(claim, attestations, signal);
-                paid = claim;
+                const { result, failure: mismatch } = await decideSale(reader.context, reader.sale, undefined, claim.payment, claim);
+                if (mismatch)
+                    throw new Error(`it has ignored the selection of the query: ${mismatch.message}`);
+                paid = result;
             }
         }
         catch (cause) {

@@ -1,4 +1,6 @@
 import { CheckpointReader } from "./checkpoint.js";
+import { RepeatError } from "./errors.js";
+import { checkSale } from "./payment.js";
 const TIME_TIMEOUT_MILLIS = 3000;
 export function checkStart(start, sale) {
     if (start === undefined && sale?.isReusable)
@@ -15,14 +17,28 @@ export function selectAttestations(start, claimedEpoch, attestations) {
     const minEpoch = claimedEpoch >= getFirstEpoch(start) ? getFirstEpoch(start) : claimedEpoch - 1;
     return attestations.filter(({ epoch }) => epoch >= minEpoch);
 }
-export function findClaimedRepeat(ageMillis, sinceMillis) {
-    const paidAtMillis = Math.max(Date.now() - Number(ageMillis), 0);
-    return paidAtMillis < sinceMillis - 1 ? paidAtMillis : undefined;
+export function readClaimedRepeat(claim, sinceMillis) {
+    const paidAtMillis = Math.max(Date.now() - Number(claim.age_ms), 0);
+    return paidAtMillis < sinceMillis - 1 ? { isRepeat: true, paidAtMillis } : { isRepeat: claim.repeat === true };
 }
-export async function findRepeat({ roots, ranking }, start, result, signal) {
-    if (!start || result.epoch >= getFirstEpoch(start))
-        return undefined;
-    const reader = new CheckpointReader(roots, ranking.gateways, TIME_TIMEOUT_MILLIS, signal);
-    const header = await reader.getHeader(Math.max(Math.min(result.epoch - 1, start.checkpoint), 0)).catch(() => undefined);
-    return { ...result, isRepeat: true, isRepeatVerified: result.isVerified, paidAtMillis: header?.timeMillis };
+export async function decideSale({ roots, ranking }, sale, start, payment, claimed, signal) {
+    const result = { ...claimed };
+    if (start) {
+        result.isRepeat = result.epoch < getFirstEpoch(start);
+        result.isRepeatVerified = result.isRepeat && result.isVerified;
+        delete result.paidAtMillis;
+        if (result.isRepeat) {
+            const reader = new CheckpointReader(roots, ranking.gateways, TIME_TIMEOUT_MILLIS, signal);
+            result.paidAtMillis = (await reader.getHeader(Math.max(Math.min(result.epoch - 1, start.checkpoint), 0)).catch(() => undefined))?.timeMillis;
+            return { result, failure: new RepeatError(result) };
+        }
+    }
+    try {
+        checkStart(start, sale);
+        checkSale(payment, sale);
+        return { result };
+    }
+    catch (failure) {
+        return { result, failure: failure };
+    }
 }

@@ -1,10 +1,10 @@
 import { Attempt } from "./attempt.js";
-import { DeclinedError, OutcomeUnknownError, RefusedError, RepeatError, TrustExpiredError } from "./errors.js";
+import { DeclinedError, OutcomeUnknownError, RefusedError, TrustExpiredError } from "./errors.js";
 import { NotAGatewayError, checkTimeout, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
 import { QUERY_HEDGE_DELAY_MILLIS } from "./query.js";
 import { verifyInclusion } from "./receipt.js";
-import { checkStart, findClaimedRepeat, findRepeat } from "./sale_start.js";
+import { checkStart, decideSale, readClaimedRepeat } from "./sale_start.js";
 import { ProofLease } from "./slow_link.js";
 import { ZERO_SIGNATURE, formatUnpayableVoid } from "./void.js";
 export const DEFAULT_TIMEOUT_MILLIS = 10_000;
@@ -86,11 +86,10 @@ export class Submission {
             for (const decliner of this.#decliners)
                 ranking.demoteGateway(decliner);
             const [isDuplicate, isVerified] = [status === "duplicate", !trustGateways];
-            const isCertainRepeat = isDuplicate && !this.options.start;
-            const result = { ...fields, status, isVerified, isRepeat: isCertainRepeat || fields.paidAtMillis !== undefined, isRepeatVerified: isCertainRepeat && isVerified };
-            const repeat = await findRepeat(this.context, this.options.start, result, signal);
-            if (repeat)
-                throw new RepeatError(repeat);
+            const claimed = { ...fields, status, isVerified, isRepeat: isDuplicate || fields.isRepeat, isRepeatVerified: isDuplicate && isVerified };
+            const { result, failure } = await decideSale(this.context, this.sale, this.options.start, this.signed, claimed, signal);
+            if (failure)
+                throw failure;
             return result;
         }
         const clockRemark = reason === "expired" ? this.#clockRemark : "";
@@ -227,11 +226,8 @@ export class Submission {
             return { kind: "failed", detail: "the response is malformed" };
         }
         this.#isOutcomeReported = true;
-        const value = { paymentId, status, epoch, reason: sanitizeCode(body.reason), gateway };
+        const value = { paymentId, status, epoch, reason: sanitizeCode(body.reason), gateway, ...readClaimedRepeat(body, status === "duplicate" ? Infinity : this.#startMillis) };
         const { start } = this.options;
-        const paidAtMillis = findClaimedRepeat(body.age_ms, start?.beganAtMillis ?? (status === "duplicate" ? Infinity : this.#startMillis));
-        if (paidAtMillis !== undefined)
-            value.paidAtMillis = paidAtMillis;
         if (status === "duplicate" && sanitizeCode(body.first_payment_id))
             value.firstPaymentId = sanitizeCode(body.first_payment_id);
         if (value.reason === "expired")

@@ -1,8 +1,7 @@
 import { NoPaymentError } from "./errors.js";
 import { PollSchedule, RejectionError } from "./polls.js";
 import { runWithTimeout, waitMillis } from "./http.js";
-import { acceptsAmount } from "./payment.js";
-import { checkStart, findRepeat, getFirstEpoch } from "./sale_start.js";
+import { checkStart, decideSale, getFirstEpoch } from "./sale_start.js";
 import { ProofLease } from "./slow_link.js";
 import { DEFAULT_TIMEOUT_MILLIS } from "./submission.js";
 import { ClaimVerifier, MAX_SALE_PAYMENTS, SLICE_MILLIS, SaleReader } from "./wait_request.js";
@@ -44,7 +43,7 @@ export class SaleWait {
         this.options = options;
         this.onPayment = onPayment;
         checkStart(options.start, sale);
-        this.#reader = new SaleReader(context, sale, options.start);
+        this.#reader = new SaleReader(context, sale);
         this.#proofs = new ProofLease(context.link);
         this.#verifier = new ClaimVerifier(context, history.proofQueues, sale, options.start);
     }
@@ -131,9 +130,9 @@ export class SaleWait {
                     continue;
                 const claimSignal = this.#hasResult() ? AbortSignal.abort() : signal;
                 await runWithTimeout(SLICE_TIMEOUT_MILLIS, claimSignal, (requestSignal) => this.#verifier.verifyPacedClaim(claim, attestations, requestSignal));
-                const repeat = await findRepeat(this.context, this.options.start, claim, claimSignal);
+                const { result, failure } = await decideSale(this.context, this.#reader.sale, this.options.start, claim.payment, claim, claimSignal);
                 if (!signal.aborted)
-                    this.#addPayment(repeat ?? claim, !repeat && acceptsAmount(this.#reader.sale, claim.payment.amount));
+                    this.#addPayment(result, !failure);
             }
         }
         finally {
@@ -144,7 +143,7 @@ export class SaleWait {
     }
     #selectPayments() {
         const { start } = this.options;
-        const selection = { knownIds: [...this.#knownIds], hasOtherAmounts: this.#reader.sale.minAmount !== undefined || this.#unmatched.length < MAX_SALE_PAYMENTS };
+        const selection = { knownIds: [...this.#knownIds], ...(this.#unmatched.length < MAX_SALE_PAYMENTS ? { hasOtherAmounts: true } : this.#reader.selectAmounts()) };
         if (!start)
             return selection;
         return this.#unmatched.some(({ isRepeat }) => isRepeat) ? { ...selection, minEpoch: getFirstEpoch(start) } : { ...selection, limit: 1 };

@@ -5,7 +5,7 @@ import { computePaymentId } from "./payment.js";
 import { RejectionError } from "./polls.js";
 import { parseSequenceFields } from "./ranged.js";
 import { verifyInclusion } from "./receipt.js";
-import { findClaimedRepeat } from "./sale_start.js";
+import { readClaimedRepeat } from "./sale_start.js";
 import { parseTime, parseUint64 } from "./values.js";
 export const MAX_SALE_PAYMENTS = 16;
 const FORGED_PROOF_DELAY_MILLIS = 100;
@@ -58,21 +58,24 @@ export async function findProvenPayment(context, sale, gateway, isSought, signal
 }
 export class SaleReader {
     context;
-    start;
     sale;
     #startMillis = Date.now();
-    constructor(context, sale, start) {
+    constructor(context, sale) {
         this.context = context;
-        this.start = start;
         this.sale = { payee: encodeAddress(decodeAddress(sale.payee)), amount: sale.amount || sale.minAmount, minAmount: sale.minAmount, reference: encodeHex(decodeHex(sale.reference, 16, "reference")) };
         if (typeof this.sale.amount !== "bigint" || this.sale.amount < 1n || /^0+$/.test(sale.reference))
             throw new RangeError("a wait requires a bigint amount and a reference that are not zero");
+    }
+    selectAmounts() {
+        return { hasOtherAmounts: this.sale.minAmount !== undefined, minAmount: this.sale.minAmount };
     }
     async fetchPayments(gateway, query, signal, onSlowStart) {
         const { network, networkCheck, trustGateways, attestors, link } = this.context;
         const { asksForProof, maxWaitMillis, knownIds = [], hasOtherAmounts = false, minEpoch = 0, limit = MAX_SALE_PAYMENTS } = query;
         const { payee, reference, amount } = this.sale;
         let path = `/v1/sales/${payee}/${reference}?amount=${amount}&wait_ms=${maxWaitMillis}&other_amounts=${hasOtherAmounts}&min_epoch=${minEpoch}&limit=${limit}`;
+        if (query.minAmount !== undefined)
+            path += `&min_amount=${query.minAmount}`;
         if (knownIds.length > 0)
             path += `&known=${knownIds.join(",")}`;
         const response = attestors.requestOutcomes(gateway, asksForProof, signal, (suffix) => link.fetchJson(gateway, path + suffix, signal, undefined, onSlowStart));
@@ -108,8 +111,7 @@ export class SaleReader {
             }
             if (knownIds.includes(paymentId))
                 throw new Error(`the response repeats the known payment ${paymentId}`);
-            const paidAtMillis = findClaimedRepeat(claim.age_ms, this.start?.beganAtMillis ?? this.#startMillis);
-            const repeat = paidAtMillis === undefined ? { isRepeat: false } : { isRepeat: true, paidAtMillis };
+            const repeat = readClaimedRepeat(claim, this.#startMillis);
             return { paymentId, status: "final", epoch, gateway, isVerified: !trustGateways, ...repeat, isRepeatVerified: false, payment, attestations: { text: attestations, order } };
         }));
     }

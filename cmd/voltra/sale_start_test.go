@@ -1,0 +1,109 @@
+package main
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/cli"
+	"voltra.dev/voltra/internal/devnet"
+	"voltra.dev/voltra/payment"
+)
+
+// tillFixture is a till with a printed code, and a gateway that can drop all submissions.
+type tillFixture struct {
+	*networkFixture
+	directory, gatewayURL string
+	fields                payment.Payment
+	dropsSubmissions      atomic.Bool
+}
+
+// startTillFixture delays the start of each sale by startDelay.
+func startTillFixture(t *testing.T, startDelay time.Duration) *tillFixture {
+	t.Parallel()
+	f := &tillFixture{networkFixture: startNetworkFixture(t, devnet.Options{WalletCount: 10}), directory: t.TempDir(), fields: newTestPayment(0, 1, 350)}
+	target, err := url.Parse(f.urls[1])
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/payments" && f.dropsSubmissions.Load() {
+			writer.WriteHeader(http.StatusBadGateway)
+			return
+		} else if request.URL.Path == "/v1/outcomes" {
+			time.Sleep(startDelay)
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(server.Close)
+	f.gatewayURL, f.fields.Reference = server.URL, payment.Reference{7}
+	require.Zero(t, runVoltra(t, "key", "create", f.getPath("payer.key"), "--test-wallet", "0").exitCode)
+	return f
+}
+
+func (f *tillFixture) getPath(name string) string { return filepath.Join(f.directory, name) }
+
+// signNextPayment writes the next payment of the printed code to payment.json.
+func (f *tillFixture) signNextPayment(sequence uint64) {
+	f.fields.Sequence = sequence
+	body, _ := f.signPayment(0, f.fields)
+	require.NoError(f.t, os.WriteFile(f.getPath("payment.json"), body, 0o600))
+}
+
+func (f *tillFixture) requireTillExit(expectedCode int, subcommand string, arguments ...string) commandResult {
+	f.t.Helper()
+	request := payment.Request{Payee: f.fields.Payee, Amount: f.fields.Amount, Reference: f.fields.Reference, IsReusable: true}
+	result := runVoltra(f.t, append([]string{
+		"payment", subcommand, f.getPath("payment.json"), "--request", request.FormatURI(), "--timeout", "1m",
+		"--genesis", f.GetManifest().GenesisPath, "--gateway", f.gatewayURL, "--network-state", f.getPath("network.state"),
+	}, arguments...)...)
+	require.Equal(f.t, expectedCode, result.exitCode, "%+v", result)
+	return result
+}
+
+// loseOutcome lets a submission end as unknown, and then makes its payment final.
+func (f *tillFixture) loseOutcome(sequence uint64, arguments ...string) {
+	f.signNextPayment(sequence)
+	f.dropsSubmissions.Store(true)
+	f.requireTillExit(cli.ExitUnknown, "submit", append(arguments, "--timeout", "1s")...)
+	f.dropsSubmissions.Store(false)
+	f.finalizePayment(1, 0, f.fields)
+}
+
+// KB1505. The start takes longer than the timeout of 1 s, and the submission follows all the same.
+func TestRepeatedSubmissionResumesItsNewSaleUntilTheOutcomeIsReported(t *testing.T) {
+	f := startTillFixture(t, time.Second)
+	f.loseOutcome(0, "--new-sale")
+	require.NotContains(t, f.requireTillExit(cli.ExitSuccess, "submit", "--new-sale").stdout, "repeat")
+	require.Contains(t, f.requireTillExit(cli.ExitVerificationFailed, "submit", "--new-sale").stderr, "before this sale began")
+
+	f.loseOutcome(1, "--new-sale")
+	f.requireTillExit(cli.ExitSuccess, "cancel", "--key", f.getPath("payer.key"))
+	stored, err := filepath.Glob(f.getPath("*.sale"))
+	require.NoError(t, err)
+	require.Empty(t, stored)
+}
+
+// KB1504.
+func TestCancellationReportsOnlyAPaymentOfItsSaleAsPaid(t *testing.T) {
+	f := startTillFixture(t, 0)
+	key, firstSale, secondSale := f.getPath("payer.key"), f.getPath("first.json"), f.getPath("second.json")
+	f.loseOutcome(0, "--sale-file", firstSale)
+	f.loseOutcome(0, "--sale-file", secondSale)
+	result := f.requireTillExit(cli.ExitVerificationFailed, "cancel", "--key", key)
+	require.Contains(t, result.stderr, "pass the --sale-file")
+	require.Empty(t, result.stdout)
+	require.Contains(t, f.requireTillExit(cli.ExitVerificationFailed, "cancel", "--key", key, "--sale-file", secondSale).stderr, "before this sale began")
+	f.requireTillExit(cli.ExitSuccess, "cancel", "--key", key, "--sale-file", firstSale)
+	f.requireTillExit(cli.ExitFailure, "cancel", "--key", key, "--sale-file", f.getPath("missing.json"))
+
+	f.signNextPayment(1)
+	f.requireTillExit(cli.ExitRefused, "cancel", "--key", key)
+}

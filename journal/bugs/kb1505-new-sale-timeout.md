@@ -1,0 +1,17 @@
+# KB1505: `payment submit --new-sale` exceeds its timeout, and its repetition rejects its own payment
+
+**Found by** a model tester, on real processes with a round trip of 100 ms: 44 of 96 sales failed, 11 of them debited.
+
+**Causes.** The start, which takes about 5 s, shared the 5 s of the submission. A repeated command began a later sale, to which the payment was a verified repeat.
+
+**Fix.** The start has its own timeout, also in `payment wait`. The command stores the start under the payment's ID before it sends anything, and deletes it once a submission or a cancellation has reported the outcome.
+
+| Option for the repetition | Verdict, by reasoning |
+|---|---|
+| Name the start in the error | A script that repeats the command, as the help directs, still gets the wrong answer |
+| Refuse `--new-sale` for such a payment | Never wrong, but that script stops |
+| Resume the stored start | Chosen |
+
+**Cost.** One small file for each open sale. A till that resolves an unknown outcome otherwise, as by `payment lookup`, keeps the file, and accepts that payment once more. Without a writable directory, the command prints the start in a warning.
+
+**Test.** `TestRepeatedSubmissionResumesItsNewSaleUntilTheOutcomeIsReported`.
