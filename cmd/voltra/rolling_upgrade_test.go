@@ -40,7 +40,7 @@ func buildWithVersions(t *testing.T, versions wire.VersionRange) string {
 
 func TestUpgradeOneValidatorAtATimeDuringPayments(t *testing.T) {
 	const validatorCount, last = 5, 4
-	version := wire.GetSupportedVersions().Min
+	version := wire.GetSupportedVersions().Max
 	current := buildWithVersions(t, wire.VersionRange{Min: version, Max: version})
 	next := buildWithVersions(t, wire.VersionRange{Min: version, Max: version + 1})
 	later := buildWithVersions(t, wire.VersionRange{Min: version + 1, Max: version + 1})

@@ -16,6 +16,7 @@ import (
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -48,7 +49,7 @@ func newFixture(t testing.TB, validatorCount, laneCount int) fixture {
 		for index := range validators {
 			validators[index].PublicKey = sha256.Sum256(binary.AppendUvarint(nil, uint64(index)))
 		}
-		g, err := genesis.NewWithTestWallets(genesis.Options{Validators: validators, LaneCount: laneCount, PeakRate: 100, TimeMillis: 1000}, testWalletCount)
+		g, err := genesis.NewWithTestWallets(genesis.Options{Validators: validators, LaneCount: laneCount, PeakRate: 100, TimeMillis: 1000, WireVersion: wire.Version9}, testWalletCount)
 		require.NoError(t, err)
 		cached, _ = genesisCache.LoadOrStore([2]int{validatorCount, laneCount}, g)
 	}

@@ -2,6 +2,7 @@ package genesis
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -11,9 +12,11 @@ import (
 	"voltra.dev/voltra/internal/atomicfile"
 	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/internal/params"
+	"voltra.dev/voltra/internal/wire"
 )
 
-const fileVersion = 1
+// A file of version 1 has no wire_version, and starts at wire.Version9.
+const fileVersion1, fileVersion2 = 1, 2
 
 // MaxFileBytes leaves over 1,600 bytes for each of params.MaxValidatorCount validators.
 const MaxFileBytes = 16 << 20
@@ -73,6 +76,7 @@ type accountsJSON struct {
 type genesisJSON struct {
 	Version               int                           `json:"version"`
 	NetworkID             hexBytes                      `json:"network_id"`
+	WireVersion           int                           `json:"wire_version,omitempty"`
 	TimeMillis            uint64                        `json:"time_ms"`
 	Parameters            params.Parameters             `json:"parameters"`
 	AttestationThresholds []params.AttestationThreshold `json:"attestation_thresholds"`
@@ -88,8 +92,12 @@ type genesisJSON struct {
 
 // MarshalJSON implements json.Marshaler with the format of the genesis file.
 func (g *Genesis) MarshalJSON() ([]byte, error) {
+	version, wireVersion := fileVersion2, g.WireVersion
+	if wireVersion == wire.Version9 {
+		version, wireVersion = fileVersion1, 0
+	}
 	return json.Marshal(genesisJSON{
-		Version: fileVersion, NetworkID: hexBytes(g.NetworkID), TimeMillis: g.TimeMillis,
+		Version: version, WireVersion: wireVersion, NetworkID: hexBytes(g.NetworkID), TimeMillis: g.TimeMillis,
 		Parameters: g.Parameters, AttestationThresholds: g.AttestationThresholds,
 		LaneCount: g.LaneCount, MaxBatchPayments: g.MaxBatchPayments, MaxEpochBatches: g.MaxEpochBatches,
 		TermEpochs: g.TermEpochs, ImageInterval: g.ImageInterval, MinFirstDeposit: g.MinFirstDeposit,
@@ -116,11 +124,11 @@ func Decode(encoded []byte) (*Genesis, error) {
 	if err := decodeStrictly(encoded, &file); err != nil {
 		return nil, err
 	}
-	if file.Version != fileVersion {
-		return nil, fmt.Errorf("version is %d, but this program reads version %d", file.Version, fileVersion)
+	if file.Version != fileVersion1 && file.Version != fileVersion2 {
+		return nil, fmt.Errorf("version is %d, but this program reads versions %d and %d", file.Version, fileVersion1, fileVersion2)
 	}
 	g := &Genesis{
-		TimeMillis: file.TimeMillis, Validators: file.Validators,
+		WireVersion: cmp.Or(file.WireVersion, wire.Version9), TimeMillis: file.TimeMillis, Validators: file.Validators,
 		Parameters: file.Parameters, AttestationThresholds: file.AttestationThresholds,
 		LaneCount: file.LaneCount, MaxBatchPayments: file.MaxBatchPayments, MaxEpochBatches: file.MaxEpochBatches,
 		TermEpochs: file.TermEpochs, ImageInterval: file.ImageInterval, MinFirstDeposit: file.MinFirstDeposit,

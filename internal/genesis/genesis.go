@@ -48,6 +48,7 @@ type Genesis struct {
 	ImageInterval         int    // checkpoints between images
 	MinFirstDeposit       uint64 // smallest amount that creates an account
 	Accounts              Accounts
+	WireVersion           int // of configuration 0
 }
 
 // Accounts commits to the opening accounts.
@@ -70,6 +71,7 @@ type Options struct {
 	TermEpochs      int    // default 32
 	ImageInterval   int    // default 128
 	MinFirstDeposit uint64 // default 1
+	WireVersion     int    // default: the highest of this build
 }
 
 // NewWithTestWallets returns a genesis whose accounts are the first walletCount test wallets. It derives no key.
@@ -101,6 +103,7 @@ func New(options Options, accounts Accounts) (*Genesis, error) {
 		ImageInterval:         selectDefault(options.ImageInterval, defaultImageInterval),
 		MinFirstDeposit:       selectDefault(options.MinFirstDeposit, 1),
 		Accounts:              accounts,
+		WireVersion:           selectDefault(options.WireVersion, int(wire.GetSupportedVersions().Max)),
 	}
 	if err := g.Validate(); err != nil {
 		return nil, err
@@ -150,7 +153,10 @@ func (g *Genesis) computeNetworkID() payment.NetworkID {
 	}
 	input = appendIntegers(input, g.LaneCount, g.MaxBatchPayments, g.MaxEpochBatches, g.TermEpochs, g.ImageInterval)
 	input = appendIntegers(input, g.MinFirstDeposit, uint64(g.Accounts.Count), g.Accounts.TotalSupply)
-	return sha256.Sum256(append(input, g.Accounts.FileHash[:]...))
+	if input = append(input, g.Accounts.FileHash[:]...); g.WireVersion != wire.Version9 {
+		input = appendIntegers(input, g.WireVersion)
+	}
+	return sha256.Sum256(input)
 }
 
 func appendIntegers[T int | uint64](buffer []byte, values ...T) []byte {
@@ -187,6 +193,7 @@ func (g *Genesis) Validate() error {
 		{"max_epoch_batches", int64(g.MaxEpochBatches), 1, lane.MaxHeight},
 		{"term_epochs", int64(g.TermEpochs), 1, math.MaxInt32},
 		{"image_interval", int64(g.ImageInterval), 1, math.MaxInt32},
+		{"wire_version", int64(g.WireVersion), wire.Version9, math.MaxUint8},
 		{"account count", int64(g.Accounts.Count), 0, MaxAccountCount},
 		{"attestation threshold count", int64(len(g.AttestationThresholds)), 1, int64(validatorCount)},
 	}

@@ -22,9 +22,6 @@ const PeerIDCount = 1 << 14
 // SeatID identifies a seat, also after a replacement of its keys, and is never reused. A seat of the genesis has its index there.
 type SeatID uint32
 
-// genesisProtocolVersion is the first wire version with configurations.
-const genesisProtocolVersion = 9
-
 // Validator is one member of a Configuration.
 type Validator struct {
 	genesis.Validator
@@ -82,7 +79,7 @@ func NewGenesisConfiguration(network *genesis.Genesis) *Configuration {
 		validators[index] = Validator{Validator: validator, OperatorKey: validator.PublicKey, SeatID: SeatID(index), PeerID: PeerID(index)}
 	}
 	return &Configuration{
-		NetworkID: network.NetworkID, ProtocolVersion: genesisProtocolVersion, Validators: validators, Parameters: network.Parameters,
+		NetworkID: network.NetworkID, ProtocolVersion: network.WireVersion, Validators: validators, Parameters: network.Parameters,
 		AttestationThresholds: slices.Clone(network.AttestationThresholds), LaneCount: network.LaneCount,
 		MaxBatchPayments: network.MaxBatchPayments, MaxEpochBatches: network.MaxEpochBatches, TermEpochs: network.TermEpochs,
 		UsesLongReservations: !network.Parameters.IsSampleComplete(),

@@ -10,6 +10,9 @@ import (
 	"voltra.dev/voltra/internal/wire"
 )
 
+// currentVersion is that of a new genesis.
+const currentVersion = wire.Version10
+
 func (n *supervisedNetwork) restartWithVersions(index int, minVersion, maxVersion uint8) {
 	n.hosts[index].versions = wire.VersionRange{Min: minVersion, Max: maxVersion}
 	n.startHost(index)
@@ -28,32 +31,32 @@ func TestRollingUpgradeActivatesTheNextVersion(t *testing.T) {
 	for index := range n.hosts {
 		n.runHostsFor(2 * time.Second)
 		require.Nil(t, n.hosts[0].config.Ledger.GetGovernance().Pending, "validator %d is not upgraded", index)
-		n.restartWithVersions(index, 9, 10)
-		n.waitUntilVotingWith(index, 9)
+		n.restartWithVersions(index, currentVersion, currentVersion+1)
+		n.waitUntilVotingWith(index, currentVersion)
 	}
 	for index := range n.hosts {
-		n.waitUntilVotingWith(index, 10)
+		n.waitUntilVotingWith(index, currentVersion+1)
 	}
 
 	config := n.hosts[4].config
-	config.Versions = wire.VersionRange{Min: 9, Max: 9}
+	config.Versions = wire.VersionRange{Min: currentVersion, Max: currentVersion}
 	_, err := NewSupervisor(n.now, config)
-	require.ErrorContains(t, err, "the network uses wire version 10 from epoch")
+	require.ErrorContains(t, err, "the network uses wire version 11 from epoch")
 
 	// An erased disk knows only the genesis, whose version the next binary lacks.
 	n.hosts[4] = supervisedHost{disk: &testDisk{isStale: true}, history: membership.NewHistory(n.genesis)}
-	n.restartWithVersions(4, 10, 11)
-	n.waitUntilVotingWith(4, 10)
+	n.restartWithVersions(4, currentVersion+1, currentVersion+2)
+	n.waitUntilVotingWith(4, currentVersion+1)
 }
 
 // R13: an earlier binary must still find the disk as it was.
 func TestBinaryWithoutTheActiveVersionStoresNoCheckpoint(t *testing.T) {
 	n := newSupervisedNetwork(t, 5)
 	n.runUntilCheckpoint(2)
-	n.restartWithVersions(4, 10, 11)
+	n.restartWithVersions(4, currentVersion+1, currentVersion+2)
 	storedCount := len(n.hosts[4].disk.bundles)
 	n.runUntilCheckpoint(8)
 	require.Nil(t, n.hosts[4].GetReplica())
 	require.Len(t, n.hosts[4].disk.bundles, storedCount)
-	require.Contains(t, n.hosts[4].GetStatus().Detail, "configuration 0 uses wire version 9, and this binary supports wire versions 10 to 11")
+	require.Contains(t, n.hosts[4].GetStatus().Detail, "configuration 0 uses wire version 10, and this binary supports wire versions 11 to 12")
 }

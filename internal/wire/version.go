@@ -6,8 +6,14 @@ import "fmt"
 // A session uses the highest one that both peers support, and a configuration names the one that its votes use.
 type VersionRange struct{ Min, Max uint8 }
 
+// Version9 is the first wire version with configurations. Each later one names the rules that apply from its activation on.
+const (
+	Version9  = 9
+	Version10 = 10
+)
+
 // GetSupportedVersions returns the range of this build. docs/contributing.md says how a release changes it.
-func GetSupportedVersions() VersionRange { return VersionRange{Min: 9, Max: 9} }
+func GetSupportedVersions() VersionRange { return VersionRange{Min: 9, Max: 10} }
 
 // Contains reports whether version is in r.
 func (r VersionRange) Contains(version int) bool {
