@@ -8,6 +8,7 @@ import (
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/params"
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
 )
@@ -26,8 +27,8 @@ type CollectorConfig struct {
 type Collector struct {
 	config     CollectorConfig
 	thresholds []params.AttestationThreshold
-	// hasForged marks the attestors that have sent an invalid signature, which fails a whole batch verification.
-	hasForged     []bool
+	// forgers holds the attestors that have sent an invalid signature, which fails a whole batch verification.
+	forgers       *peerbudget.Penalties
 	verifiedRoots rootCache
 	selector      attestorSelector
 	outage        outageState
@@ -73,19 +74,19 @@ func (a *Answers) retainOutcome(index int) receivedOutcome {
 func NewCollector(config CollectorConfig) *Collector {
 	validatorCount, thresholds := len(config.Members.Validators), config.Members.SelectThresholds()
 	return &Collector{
-		config: config, hasForged: make([]bool, validatorCount), entryRequests: entryRequests{indexes: make([]uint16, validatorCount)},
+		config: config, forgers: peerbudget.NewPenalties(peerbudget.FirstExclusionDuration), entryRequests: entryRequests{indexes: make([]uint16, validatorCount)},
 		thresholds: thresholds, selector: newAttestorSelector(config.Self, validatorCount, thresholds),
 	}
 }
 
 // ReplaceAttestor clears the forgery of the old key of a seat (R20).
-func (c *Collector) ReplaceAttestor(attestor protocol.ValidatorIndex) { c.hasForged[attestor] = false }
+func (c *Collector) ReplaceAttestor(attestor protocol.ValidatorIndex) { c.forgers.RemovePeer(attestor) }
 
-// ReceiveMessage returns nil for a malformed message, and for one of an attestor that has forged a signature.
+// ReceiveMessage returns nil for a malformed message, and for one of an attestor that has recently forged a signature.
 // The next call overwrites the result.
 func (c *Collector) ReceiveMessage(now time.Time, from protocol.ValidatorIndex, message []byte) *Answers {
 	answers := &c.answers
-	if answers.decodeMessage(message) != nil || c.hasForged[from] {
+	if c.forgers.AdvanceTime(now); answers.decodeMessage(message) != nil || c.forgers.HasPeer(from) {
 		return nil
 	}
 	answers.attestor, answers.retained = from, nil

@@ -44,7 +44,7 @@ func (c *Collector) CompleteCollection(attested *Collection, outcome payment.Out
 	isAttested := append(storage[:0], make([]bool, len(attested.order))...)
 	for index, received := range attested.received {
 		source := received.source
-		isAttested[attested.positions[index]] = source != nil && !c.hasForged[received.attestor] &&
+		isAttested[attested.positions[index]] = source != nil && !c.forgers.HasPeer(received.attestor) &&
 			source.Outcomes[received.leafIndex].Status == outcome.Status && source.Outcomes[received.leafIndex].Epoch <= maxEpoch
 	}
 	if !params.MeetsAttestationThreshold(c.thresholds, isAttested) {
@@ -101,7 +101,7 @@ func (c *Collector) verifySources(included []receivedOutcome) bool {
 		if source.isVerified {
 			c.verifiedRoots.addRoot(&source.signed)
 		} else {
-			c.hasForged[source.signed.Signer] = true
+			c.forgers.AddPeer(source.signed.Signer)
 			c.selector.recordForgery(source.signed.Signer)
 		}
 	}

@@ -68,9 +68,8 @@ type Batcher struct {
 	shares queueShares
 	chains payerchain.Cache
 	// spare holds up to two full batches of unused elements, so that a forward allocates nothing.
-	spare []*queuedPayment
-	// hasForged marks the gateways that have forwarded an invalid signature.
-	hasForged   []bool
+	spare       []*queuedPayment
+	screener    *screener
 	isVerifying bool
 	// withheldLanes is EntryIndex.FindWithheldLanes at the latest PackPayments with Target.IsStalled.
 	withheldLanes uint64
@@ -137,15 +136,24 @@ func New(config Config) *Batcher {
 	validatorCount := len(config.Members.Validators)
 	return &Batcher{
 		config: config, chains: payerchain.NewCache(config.Ledger, config.Accounts, config.Entries, config.Members.LaneCount),
-		shares: newQueueShares(validatorCount), hasForged: make([]bool, validatorCount),
+		shares: newQueueShares(validatorCount), screener: newScreener(config.Actions),
 	}
 }
 
 // HandleForward queues a payment from a gateway.
 func (b *Batcher) HandleForward(now time.Time, from protocol.ValidatorIndex, message []byte) {
-	signed, isValid := DecodeForward(message)
+	switch signed, isValid := DecodeForward(message); {
+	case !isValid:
+	case b.screener.suspects.HasPeer(from):
+		b.screenPayment(now, from, signed)
+	default:
+		b.addForward(now, from, &signed)
+	}
+}
+
+func (b *Batcher) addForward(now time.Time, from protocol.ValidatorIndex, signed *payment.Signed) {
 	// The capacity beyond the limit lets the next PackPayments drop the lowest priorities instead of the latest arrivals.
-	if !isValid || b.hasForged[from] || !b.hasCapacity(from, 2*maxQueuedBatches) {
+	if !b.hasCapacity(from, 2*maxQueuedBatches) {
 		return
 	}
 	var queued *queuedPayment
@@ -154,7 +162,7 @@ func (b *Batcher) HandleForward(now time.Time, from protocol.ValidatorIndex, mes
 	} else {
 		queued = new(queuedPayment)
 	}
-	*queued = queuedPayment{Payment: lane.NewPayment(b.config.Members.NetworkID, &signed), gateway: from, queuedAt: now}
+	*queued = queuedPayment{Payment: lane.NewPayment(b.config.Members.NetworkID, signed), gateway: from, queuedAt: now}
 	b.enqueuePayment(queued)
 }
 
@@ -199,8 +207,9 @@ func (b *Batcher) releasePayment(queued *queuedPayment) {
 
 // DropExpired removes the payments that have waited too long.
 func (b *Batcher) DropExpired(now time.Time) {
+	b.screener.suspects.AdvanceTime(now)
 	for _, queued := range b.takeQueue() {
-		if age := now.Sub(queued.queuedAt); b.hasForged[queued.gateway] || age > maxGapTime || age > MaxQueueTime && !queued.isBehindGap {
+		if age := now.Sub(queued.queuedAt); age > maxGapTime || age > MaxQueueTime && !queued.isBehindGap {
 			b.releasePayment(queued)
 		} else {
 			b.enqueuePayment(queued)
@@ -234,9 +243,7 @@ func (b *Batcher) PackPayments(now time.Time, target Target, limit int, seal fun
 			payments[index].ResolveIndexes(b.config.Ledger, target.Rules.AccountCount)
 		}
 		return func(now time.Time) {
-			for _, gateway := range forgers {
-				b.hasForged[gateway] = true
-			}
+			b.screenGateways(now, forgers)
 			for _, selected := range b.takeSelected() {
 				b.releasePayment(selected)
 			}
@@ -266,7 +273,7 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 		chain := b.chains.ChooseCoin(&next.Payment)
 		hasMoved := next.isBehindGap && next.Sequence < chain.NextSequence // It has got an entry while it waited here.
 		switch next.isBehindGap = next.Sequence > chain.NextSequence; {
-		case hasMoved, b.hasForged[next.gateway], target.Rules.CheckEntry(&next.Payment, target.Epoch) != nil, b.chains.IsSettledEarlier(chain, &next.Payment):
+		case hasMoved, target.Rules.CheckEntry(&next.Payment, target.Epoch) != nil, b.chains.IsSettledEarlier(chain, &next.Payment):
 			b.releasePayment(next)
 		case target.Rules.CheckAuthority(&next.Payment, b.config.Ledger) != nil: // R26
 			b.releasePayment(next)
@@ -438,6 +445,21 @@ func (b *Batcher) canOvertake(target Target, entry snow.Entry) bool {
 	}
 	return b.config.Entries.IsLagging(entry, lagToleranceTicks) ||
 		slices.Contains(target.ImpairedLanes, entry.Lane) && !slices.Contains(target.ImpairedLanes, target.Lane)
+}
+
+// screenGateways makes suspects of forgers, and drops their unverified payments.
+func (b *Batcher) screenGateways(now time.Time, forgers []protocol.ValidatorIndex) {
+	if len(forgers) == 0 {
+		return
+	}
+	b.screener.addSuspects(now, forgers)
+	for _, queued := range b.takeQueue() {
+		if slices.Contains(forgers, queued.gateway) {
+			b.releasePayment(queued)
+		} else {
+			b.enqueuePayment(queued)
+		}
+	}
 }
 
 // findForgers returns the gateways that forwarded an invalid signature. An honest gateway verifies first.

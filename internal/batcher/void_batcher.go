@@ -29,13 +29,11 @@ type WitnessSource interface {
 
 // VoidBatcher queues forwarded voids, and selects those of a batch.
 type VoidBatcher struct {
-	config   Config
-	payments *Batcher
-	guard    WitnessSource
-	queue    []*queuedVoid
-	shares   queueShares
-	// hasForged marks the gateways that have forwarded an invalid signature.
-	hasForged   []bool
+	config      Config
+	payments    *Batcher
+	guard       WitnessSource
+	queue       []*queuedVoid
+	shares      queueShares
 	chains      payerchain.Cache
 	isVerifying bool
 	// entries is scratch space.
@@ -73,20 +71,26 @@ func NewVoidBatcher(payments *Batcher, guard WitnessSource) *VoidBatcher {
 	config := payments.config
 	return &VoidBatcher{
 		config: config, payments: payments, guard: guard, shares: newQueueShares(len(config.Members.Validators)),
-		hasForged: make([]bool, len(config.Members.Validators)), chains: payerchain.NewCache(config.Ledger, config.Accounts, config.Entries, config.Members.LaneCount),
+		chains: payerchain.NewCache(config.Ledger, config.Accounts, config.Entries, config.Members.LaneCount),
 	}
 }
 
 // HandleForward queues a void from a gateway.
 func (b *VoidBatcher) HandleForward(now time.Time, from protocol.ValidatorIndex, message []byte) {
-	if b.hasForged[from] || !b.shares.hasCapacity(from, maxArrivals) {
+	switch void, isValid := DecodeVoidForward(message); {
+	case !isValid:
+	case b.payments.screener.suspects.HasPeer(from):
+		b.screenVoid(now, from, void)
+	default:
+		b.addForward(now, from, &void)
+	}
+}
+
+func (b *VoidBatcher) addForward(now time.Time, from protocol.ValidatorIndex, void *payment.Void) {
+	if !b.shares.hasCapacity(from, maxArrivals) {
 		return
 	}
-	void, isValid := DecodeVoidForward(message)
-	if !isValid {
-		return
-	}
-	queued := &queuedVoid{Void: void, entry: lane.NewVoidEntry(b.config.Members.NetworkID, &void.Target.Payment), gateway: from, queuedAt: now}
+	queued := &queuedVoid{Void: *void, entry: lane.NewVoidEntry(b.config.Members.NetworkID, &void.Target.Payment), gateway: from, queuedAt: now}
 	if b.rankVoid(queued); !queued.isBehindGap || b.shares.hasCapacity(from, maxArrivalsBehindGap) {
 		b.queue = append(b.queue, queued)
 		b.shares.countElement(from)
@@ -109,7 +113,7 @@ func (b *VoidBatcher) DropExpired(now time.Time) {
 	}
 	b.shares.resetCounts()
 	b.queue = slices.DeleteFunc(b.queue, func(queued *queuedVoid) bool {
-		isDropped := b.hasForged[queued.gateway] || now.Sub(queued.queuedAt) > MaxQueueTime || !b.shares.hasCapacity(queued.gateway, maxQueuedVoids)
+		isDropped := now.Sub(queued.queuedAt) > MaxQueueTime || !b.shares.hasCapacity(queued.gateway, maxQueuedVoids)
 		if !isDropped {
 			b.shares.countElement(queued.gateway)
 		}
@@ -145,9 +149,9 @@ func (b *VoidBatcher) PackVoids(target Target, seal func(now time.Time, voids []
 			}
 		}
 		return func(now time.Time) {
-			for _, gateway := range forgers {
-				b.hasForged[gateway] = true
-			}
+			b.payments.screener.addSuspects(now, forgers)
+			isOfForger := func(queued *queuedVoid) bool { return slices.Contains(forgers, queued.gateway) }
+			b.queue, selected = slices.DeleteFunc(b.queue, isOfForger), slices.DeleteFunc(selected, isOfForger)
 			b.isVerifying = false
 			var voids []payment.Void
 			for _, queued := range selected {
@@ -248,7 +252,7 @@ func (b *VoidBatcher) needsEntry(target Target, queued *queuedVoid) bool {
 		return false
 	}
 	// The payee of the entry is the payer, so IsDepositAllowedIn tells whether that has an account by the target's epoch (R5).
-	return !b.hasForged[queued.gateway] && accounts.IsDepositAllowedIn(entry, target.Epoch)
+	return accounts.IsDepositAllowedIn(entry, target.Epoch)
 }
 
 // MustWaitForEntries reports whether one of the live entries of the void's coin can settle it. Those of an unpayable

@@ -191,8 +191,10 @@ func (c *Certifier) verifyStatements(state *laneState, batch *aggregation, answe
 		return true
 	}
 	for _, signed := range unverified {
-		c.hasForged[signed.Signer] = c.hasForged[signed.Signer] || !protocol.VerifyStrictly(c.config.Keyring, signed)
+		if !c.forgers.HasPeer(signed.Signer) && !protocol.VerifyStrictly(c.config.Keyring, signed) {
+			c.forgers.AddPeer(signed.Signer)
+		}
 	}
-	batch.removeStatements(func(statement *signedStatement) bool { return c.hasForged[state.committee[statement.Position]] })
+	batch.removeStatements(func(statement *signedStatement) bool { return c.forgers.HasPeer(state.committee[statement.Position]) })
 	return false
 }

@@ -93,7 +93,7 @@ func (c *Certifier) takeParts(current *fetch) (parts []answerPart) {
 // of signatures has a high fixed cost. A minCount of 0 is for a retry, which follows the job and then asks for less.
 func (c *Certifier) startVerification(current *fetch, minCount int) bool {
 	for offset := range current.asked {
-		if source := &current.asked[offset]; len(current.awaited) == 0 || c.hasForged[source.validator] {
+		if source := &current.asked[offset]; len(current.awaited) == 0 || c.forgers.HasPeer(source.validator) {
 			source.unverified = statementSet{}
 		}
 	}
@@ -136,7 +136,7 @@ func (c *Certifier) finishVerification(now time.Time, current *fetch, parts []an
 	current.reserveStatements(c.rule.Threshold)
 	for _, part := range parts {
 		if part.isForged {
-			c.hasForged[part.aggregator] = true
+			c.forgers.AddPeer(part.aggregator)
 		} else {
 			current.addStatements(part.statements...)
 		}

@@ -42,8 +42,8 @@ type Certifier struct {
 	endedEpoch uint64
 	lanes      map[laneKey]*laneState
 	seeds      map[uint64]*seed // by the epoch that uses it
-	// hasForged marks the validators that have sent an invalid signature, which fails a whole batch verification.
-	hasForged []bool
+	// forgers holds the validators that have sent an invalid signature, which fails a whole batch verification.
+	forgers *peerbudget.Penalties
 
 	// unsigned holds the batches of this validator's committees whose entries are not all signed.
 	unsigned []*batchState
@@ -90,7 +90,7 @@ func New(config Config, applied uint64) *Certifier {
 	c := &Certifier{
 		config: config, tickCount: 1, rule: members.GetCommitteeRule(), thresholds: members.SelectThresholds(),
 		applied: applied, lanes: map[laneKey]*laneState{}, seeds: map[uint64]*seed{},
-		hasForged: make([]bool, len(members.Validators)), answers: peerbudget.New(getAnswerLimits(members.CountBudgetedValidators())),
+		forgers: peerbudget.NewPenalties(peerbudget.FirstExclusionDuration), answers: peerbudget.New(getAnswerLimits(members.CountBudgetedValidators())),
 	}
 	for range members.LaneCount {
 		c.rankings = append(c.rankings, newRanking(countAggregators(len(members.Validators)), config.Self))
@@ -127,7 +127,7 @@ func (c *Certifier) RecordCheckpoint(previous *ledger.Header, certificate *agree
 }
 
 // ReplaceSigner clears the forgery of the old key of a seat (R20).
-func (c *Certifier) ReplaceSigner(signer protocol.ValidatorIndex) { c.hasForged[signer] = false }
+func (c *Certifier) ReplaceSigner(signer protocol.ValidatorIndex) { c.forgers.RemovePeer(signer) }
 
 func (c *Certifier) isLive(epoch uint64) bool { return epoch > c.applied }
 
@@ -157,7 +157,7 @@ func (c *Certifier) HandleMessage(now time.Time, from protocol.ValidatorIndex, m
 	reader := wire.NewReader(message[1:])
 	key, subject := readPrefix(&reader)
 	state := c.findLane(key)
-	if state == nil || reader.HasFailed() || c.hasForged[from] {
+	if state == nil || reader.HasFailed() || c.forgers.HasPeer(from) {
 		return
 	}
 	if wire.Kind(message[0]) == wire.KindBatchCertificateRequest {

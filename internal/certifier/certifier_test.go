@@ -73,7 +73,7 @@ func TestUndecidedBatchCostsFewLookupsAndIsSignedDespiteItsProbes(t *testing.T) 
 	n.runRound(ticket)
 	require.False(t, ticket.IsComplete())
 	for _, certifier := range n.certifiers {
-		certifier.Tick()
+		certifier.Tick(n.now)
 	}
 	require.Equal(t, 1, n.countRounds(ticket))
 }
@@ -165,10 +165,10 @@ func TestFaultyMembersDelayNoCertificate(t *testing.T) {
 	for range 2 {
 		require.Equal(t, 1, n.countRounds(n.addBatch(3)...))
 	}
-	require.NotContains(t, n.certifiers[testGateway].hasForged, true, "an honest aggregator passes on no invalid signature")
-	for _, aggregator := range n.getLane().aggregators {
-		for validator, hasForged := range n.certifiers[aggregator].hasForged {
-			require.False(t, hasForged && validator%4 > 0, "validator %d is honest", validator)
+	for validator := range protocol.ValidatorIndex(len(n.certifiers[testGateway].config.Members.Validators)) {
+		require.False(t, n.certifiers[testGateway].forgers.HasPeer(validator), "an honest aggregator passes on no invalid signature")
+		for _, aggregator := range n.getLane().aggregators {
+			require.False(t, n.certifiers[aggregator].forgers.HasPeer(validator) && validator%4 > 0, "validator %d is honest", validator)
 		}
 	}
 }
@@ -201,7 +201,7 @@ func TestGatewayReplacesFaultyAggregators(t *testing.T) {
 			}
 			require.Equal(t, 1, n.countRounds(n.addBatch(3)[0]))
 			for _, asked := range n.askedAggregators {
-				isUnverified := name == "forging" && faultyCount == provenFanout && !n.certifiers[testGateway].hasForged[asked]
+				isUnverified := name == "forging" && faultyCount == provenFanout && !n.certifiers[testGateway].forgers.HasPeer(asked)
 				require.True(t, isUnverified || !slices.Contains(faulty, asked), "%d %s", faultyCount, name)
 			}
 		}
@@ -305,4 +305,23 @@ func TestOneAggregatorChangesAtATime(t *testing.T) {
 		previous, next := ListAggregators(members, epoch-1, 0), ListAggregators(members, epoch, 0)
 		require.Len(t, slices.Compact(slices.Sorted(slices.Values(slices.Concat(previous, next)))), len(next)+1, "epoch %d", epoch)
 	}
+}
+
+func TestAggregatorsServeAgainAfterOneInvalidAnswer(t *testing.T) {
+	n := newNetwork(t)
+	n.editMessage = func(_, _ protocol.ValidatorIndex, payload []byte) []byte {
+		if wire.Kind(payload[0]) == wire.KindBatchSignatures {
+			payload[len(payload)-1] ^= 1
+		}
+		return payload
+	}
+	for range n.getLane().aggregators {
+		ticket := n.addBatch(3)[0]
+		for range timeoutRounds {
+			n.runRound(ticket)
+		}
+		require.False(t, ticket.IsComplete())
+	}
+	n.editMessage, n.now = func(_, _ protocol.ValidatorIndex, payload []byte) []byte { return payload }, n.now.Add(30*time.Second)
+	require.Equal(t, 1, n.countRounds(n.addBatch(3)[0]))
 }

@@ -2,6 +2,7 @@ package certifier
 
 import (
 	"slices"
+	"time"
 
 	"voltra.dev/voltra/internal/batchcert"
 	"voltra.dev/voltra/internal/protocol"
@@ -112,13 +113,14 @@ func (c *Certifier) removeCovered(current *fetch, indexes []uint16) []uint16 {
 }
 
 // Tick ends each round of a gateway. It sends the queued requests, and ranks the aggregators of completed ones.
-func (c *Certifier) Tick() {
+func (c *Certifier) Tick(now time.Time) {
+	c.forgers.AdvanceTime(now)
 	c.SendRequests()
 	c.tickCount++
 	c.fetches = slices.DeleteFunc(c.fetches, func(current *fetch) bool {
 		state := current.batch.lane
 		if current.completedTick > 0 && c.tickCount-current.completedTick >= retryRounds {
-			answered := slices.DeleteFunc(current.answered, func(aggregator protocol.ValidatorIndex) bool { return c.hasForged[aggregator] })
+			answered := slices.DeleteFunc(current.answered, c.forgers.HasPeer)
 			if len(answered) > 0 {
 				c.rankings[state.lane].recordAnswers(state.aggregators, current.listAsked(), answered)
 			}
@@ -134,7 +136,7 @@ func (c *Certifier) Tick() {
 func (c *Certifier) addAggregators(current *fetch) {
 	state := current.batch.lane
 	isExcluded := func(aggregator protocol.ValidatorIndex) bool {
-		return c.hasForged[aggregator] || current.findAsked(aggregator) >= 0
+		return c.forgers.HasPeer(aggregator) || current.findAsked(aggregator) >= 0
 	}
 	for _, aggregator := range c.rankings[state.lane].chooseAggregators(state.aggregators, isExcluded) {
 		current.asked = append(current.asked, askedAggregator{validator: aggregator, missingCount: c.rule.Threshold - len(current.statements)})

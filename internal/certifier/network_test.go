@@ -147,7 +147,7 @@ func (n *network) runRound(tickets ...*Ticket) (isExpected bool) {
 	for _, ticket := range tickets {
 		isExpected = ticket.Await(n.isFinal(testGateway, ticket.batch.Payments[ticket.Entry.Index].ID)) && isExpected
 	}
-	n.certifiers[testGateway].Tick()
+	n.certifiers[testGateway].Tick(n.now)
 	n.deliverMessages()
 	for _, certifier := range n.certifiers {
 		certifier.SignBatches()

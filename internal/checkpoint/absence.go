@@ -20,7 +20,7 @@ func (c *Coordinator) skipAbsentLeader(now time.Time) {
 // skipSuspectedLeaders ends each scheduled view whose leader is suspected, is catching up, or has sent an invalid payload.
 func (c *Coordinator) skipSuspectedLeaders(now time.Time) {
 	for view := c.voter.GetTimerView(); view < scheduledLeaderCount; view++ {
-		if leader := c.leaders.GetLeader(view); c.config.Sample.GetSuspectedDuration(leader) == 0 && !c.config.Sample.IsCatchingUp(leader) && !c.isFaulty[leader] {
+		if leader := c.leaders.GetLeader(view); c.config.Sample.GetSuspectedDuration(leader) == 0 && !c.config.Sample.IsCatchingUp(leader) && !c.faultyPeers.HasPeer(leader) {
 			return
 		}
 		c.voter.AdvanceTimer(now, view+1)

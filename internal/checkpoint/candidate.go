@@ -101,7 +101,7 @@ func (c *Coordinator) getHeldBatches() map[protocol.Hash]bool {
 func (c *Coordinator) awaitsReports(proposal *Proposal, elapsed time.Duration) bool {
 	for index := range c.config.Members.Validators {
 		validator := protocol.ValidatorIndex(index)
-		if _, hasReport := slices.BinarySearch(proposal.Reporters, validator); hasReport || c.isFaulty[validator] {
+		if _, hasReport := slices.BinarySearch(proposal.Reporters, validator); hasReport || c.faultyPeers.HasPeer(validator) {
 			continue
 		}
 		if elapsed < c.config.ViewTimeout/4 || (elapsed < c.config.ViewTimeout && (c.pool.hasReported[validator] || c.config.Sample.IsResponsiveMember(validator))) {

@@ -119,8 +119,8 @@ type Coordinator struct {
 	// proposedViewCount is the number of views whose valid proposal has arrived since the start.
 	proposedViewCount int
 
-	// isFaulty marks peers that sent an invalid payload, which costs this validator one verification each.
-	isFaulty map[protocol.ValidatorIndex]bool
+	// faultyPeers holds peers that sent an invalid payload, which costs this validator one verification each.
+	faultyPeers *peerbudget.Penalties
 	// isVerifying marks peers with a quorum certificate of a phase in a verification job.
 	isVerifying map[verification]bool
 
@@ -144,7 +144,7 @@ func NewCoordinator(config Config) *Coordinator {
 		config: config, epoch: config.Previous.Number + 1, root: config.Previous.ComputeRoot(),
 		// A leader needs longer to receive more votes: 100 ms for a few validators, 300 ms for 2,000.
 		retryInterval:  min(100*time.Millisecond+time.Duration(members.CountBudgetedValidators())*100*time.Microsecond, config.ViewTimeout/4),
-		isEnvelopeSeen: map[uint32]bool{}, isFaulty: map[protocol.ValidatorIndex]bool{}, isVerifying: map[verification]bool{},
+		isEnvelopeSeen: map[uint32]bool{}, faultyPeers: peerbudget.NewPenalties(peerbudget.FirstExclusionDuration), isVerifying: map[verification]bool{},
 		repeatedBytes: peerbudget.New(repeatedLimits), earlyReports: map[protocol.ValidatorIndex][]byte{},
 		review:   reviewState{isBatchValid: map[protocol.Hash]bool{}},
 		holdings: holdings{fetched: map[protocol.Hash]*lane.Sealed{}, isLogged: map[protocol.Hash]bool{}, isChecked: map[*lane.Sealed]bool{}},
@@ -241,6 +241,7 @@ func (c *Coordinator) AdvanceToView(now time.Time, view uint32) {
 
 // Tick runs the view timer, answers queued requests and repeats its own. Call it about every 50 ms.
 func (c *Coordinator) Tick(now time.Time) {
+	c.faultyPeers.AdvanceTime(now)
 	if c.tickedAt = now; c.certificate == nil {
 		c.tickTimer(now)
 	}
@@ -260,7 +261,7 @@ func (c *Coordinator) HandleMessage(now time.Time, from protocol.ValidatorIndex,
 		c.holdEarlyReport(from, message)
 	}
 	isForPreviousBundle := epoch == c.epoch-1 && (kind == KindProposalRequest || kind == KindEligibleRequest)
-	if (epoch != c.epoch && !isForPreviousBundle) || int(from) >= len(c.config.Members.Validators) || c.isFaulty[from] {
+	if (epoch != c.epoch && !isForPreviousBundle) || int(from) >= len(c.config.Members.Validators) || c.faultyPeers.HasPeer(from) {
 		return
 	}
 	switch kind {
@@ -306,7 +307,7 @@ func (c *Coordinator) isValidBroadcast(origin protocol.ValidatorIndex, topic bro
 		maxSize = c.getMaxBroadcastEnvelopeSize(topic.Index)
 	}
 	return topic.Kind >= TopicEnvelope && topic.Kind <= TopicCertificate && topic.Epoch == c.epoch && topic.Index <= agreement.MaxView &&
-		payloadSize <= maxSize && origin == c.leaders.GetLeader(topic.Index) && !c.isFaulty[origin]
+		payloadSize <= maxSize && origin == c.leaders.GetLeader(topic.Index) && !c.faultyPeers.HasPeer(origin)
 }
 
 // getMaxBroadcastEnvelopeSize limits what a leader can make this validator relay before any validator can verify it.

@@ -115,8 +115,8 @@ func TestLeaderIgnoresInvalidSignaturesAndFalseLockClaims(t *testing.T) {
 	claim := agreement.Vote{View: 1, Signature: n.signQuorum(agreement.PhaseViewChange, 1, protocol.Hash{}, 1).Signatures[0]}
 	leader.deliverMessage(0, EncodeVoteMessage(testEpoch, claim, 1))
 	n.requireBundles(2 * testViewTimeout)
-	if view := leader.bundle.Certificate.View; view != 1 || !leader.coordinator.isFaulty[9] {
-		t.Fatalf("certificate has view %d and faulty peers are %v, expected view 1 and validator 9", view, leader.coordinator.isFaulty)
+	if view := leader.bundle.Certificate.View; view != 1 || !leader.coordinator.faultyPeers.HasPeer(9) {
+		t.Fatalf("certificate has view %d and faulty peers are %v, expected view 1 and validator 9", view, leader.coordinator.faultyPeers)
 	}
 }
 
@@ -185,4 +185,17 @@ func FuzzHandleMessage(fuzz *testing.F) {
 			_ = node.restoreCoordinator(nil).Restore(protocol.Record{Epoch: testEpoch, Kind: wire.RecordKind(first[0]), Payload: first[1:]})
 		}
 	})
+}
+
+func TestOneInvalidMessageDoesNotExcludeAMemberOfABareQuorum(t *testing.T) {
+	n := newTestNetwork(t, newFixture(t, 5, 2), 1)
+	n.addMixedNodes()
+	for _, node := range n.nodes[:4] {
+		node.start()
+	}
+	for _, node := range n.nodes[:3] {
+		node.coordinator.markFaulty([]protocol.ValidatorIndex{3})
+	}
+	n.nodes[3].coordinator.markFaulty([]protocol.ValidatorIndex{0})
+	n.requireBundles(time.Minute)
 }

@@ -116,7 +116,7 @@ func (c *Coordinator) handleInvalidBatch(from protocol.ValidatorIndex, view uint
 	}
 	sealed, err := lane.ParseSealed(members.NetworkID, encoded)
 	if err != nil || !c.isUnbannedBatcher(&sealed.Header) {
-		c.isFaulty[from] = true
+		c.faultyPeers.AddPeer(from)
 		return
 	}
 	pool.isVerifyingBatch = true
@@ -126,7 +126,7 @@ func (c *Coordinator) handleInvalidBatch(from protocol.ValidatorIndex, view uint
 			if pool.isVerifyingBatch = false; isProven {
 				pool.invalidBatch = sealed
 			} else {
-				c.isFaulty[from] = true
+				c.faultyPeers.AddPeer(from)
 			}
 		}
 	})

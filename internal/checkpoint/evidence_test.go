@@ -81,7 +81,7 @@ func TestLeaderProposesTheInvalidBatchOfAnotherValidator(t *testing.T) {
 	leader.start()
 	n.runFor(20 * time.Millisecond)
 	leader.deliverMessage(9, append(wire.NewMessage(KindInvalidBatch, testEpoch, 0), f.sealOnePayment(accusedLane, testEpoch, 30, nil).Encoded...))
-	require.True(t, leader.coordinator.isFaulty[9], "the sender of a valid batch is not marked")
+	require.True(t, leader.coordinator.faultyPeers.HasPeer(9), "the sender of a valid batch is not marked")
 	n.nodes[5].lanes.invalidBatches = []*lane.Sealed{invalid}
 	n.nodes[5].start()
 	n.runFor(100 * time.Millisecond)

@@ -123,7 +123,7 @@ func (c *Coordinator) handleEnvelope(from protocol.ValidatorIndex, encoded []byt
 	c.startJob(func() protocol.Completion {
 		envelope, proposal := c.verifyEnvelope(encoded)
 		if proposal == nil {
-			return func(time.Time) { c.isFaulty[from] = true }
+			return func(time.Time) { c.faultyPeers.AddPeer(from) }
 		}
 		storeIndex := indexProposal(proposal)
 		return func(now time.Time) {
@@ -221,7 +221,7 @@ func (c *Coordinator) handleQuorumCertificate(from protocol.ValidatorIndex, phas
 			delete(c.isVerifying, key)
 			switch {
 			case !isValid:
-				c.isFaulty[from] = true
+				c.faultyPeers.AddPeer(from)
 			case phase == agreement.PhaseCommit:
 				c.HandleCertificate(now, from, certificate)
 			default:

@@ -111,7 +111,7 @@ func (c *Coordinator) requestMissingVotes(now time.Time, lead *leadership) {
 		if lead.phase == agreement.PhaseViewChange {
 			hasAnswered = (hasAnswered || lead.view == 0) && c.pool.hasReported[validator]
 		}
-		if !hasAnswered && !c.isFaulty[validator] {
+		if !hasAnswered && !c.faultyPeers.HasPeer(validator) {
 			missing = append(missing, validator)
 		}
 	}
@@ -163,7 +163,7 @@ func (c *Coordinator) verifyVotes(lead *leadership, phase agreement.Phase) {
 
 func (c *Coordinator) markFaulty(validators []protocol.ValidatorIndex) {
 	for _, validator := range validators {
-		c.isFaulty[validator] = true
+		c.faultyPeers.AddPeer(validator)
 	}
 }
 
@@ -220,7 +220,7 @@ func (c *Coordinator) awaitHigherLock(now time.Time, lead *leadership) bool {
 	}
 	var claimants []protocol.ValidatorIndex
 	for _, claim := range lead.lockClaims {
-		if claim.lockRank > getLockRank(c.voter.GetLock()) && !c.isFaulty[claim.validator] {
+		if claim.lockRank > getLockRank(c.voter.GetLock()) && !c.faultyPeers.HasPeer(claim.validator) {
 			claimants = append(claimants, claim.validator)
 		}
 	}

@@ -75,7 +75,7 @@ func TestRelayedEnvelopeSizeGrowsOnlyWithTheTimerView(t *testing.T) {
 	c.AdvanceToView(node.network.now, 3)
 	require.Equal(t, broadcast.Reject, authorize(0, 1<<20))
 	require.Equal(t, broadcast.Accept, authorize(3, largestSize))
-	c.isFaulty[c.leaders.GetLeader(3)] = true
+	c.faultyPeers.AddPeer(c.leaders.GetLeader(3))
 	require.Equal(t, broadcast.Reject, authorize(3, 1))
 }
 

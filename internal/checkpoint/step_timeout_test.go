@@ -62,7 +62,7 @@ func TestStepTimeoutExcludesASlowExecutionAndARecovery(t *testing.T) {
 
 func TestLeaderOfAnInvalidPayloadIsSkipped(t *testing.T) {
 	n, c := startMeasuredCoordinator(t)
-	c.isFaulty[c.leaders.GetLeader(0)] = true
+	c.faultyPeers.AddPeer(c.leaders.GetLeader(0))
 	require.Zero(t, n.measureTimeout(c))
 	require.EqualValues(t, 1, c.GetView())
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/failover"
 	"voltra.dev/voltra/internal/lane"
@@ -66,6 +68,23 @@ func TestCollectionIgnoresForgers(t *testing.T) {
 	err := failover.VerifyAttestations(&verifier, failover.NewOrder(append(slices.Clone(testAttestors), 1, 0)), reply.Outcome, reply.Attestations)
 	if err != nil || reply.Outcome != final || len(reply.Attestations) != network.Parameters.FaultyCount+2 {
 		t.Fatalf("the reply %+v verifies with error %v, expected f+2 valid attestations of %+v", reply, err, final)
+	}
+}
+
+func TestAttestorCountsAgainAfterAnInvalidSignature(t *testing.T) {
+	f := newFixture(t)
+	for wallet, signer := range []protocol.ValidatorIndex{1, 9} { // The first attestation of validator 9 has another validator's signature.
+		spend := f.CreatePayment(uint64(wallet + 1))
+		f.submitPayment(spend, testAttestors...)
+		f.DecidePayment(0, spend)
+		f.runFor(2 * validatortest.TickInterval)
+		final := payment.Outcome{ID: spend.ID, Status: payment.StatusFinal, Epoch: validatortest.OpenEpoch}
+		f.sendAttestation(9, signer, final)
+		for _, attestor := range []protocol.ValidatorIndex{8, 7, 6} {
+			f.sendAttestation(attestor, attestor, final)
+		}
+		f.runFor(30 * time.Second)
+		require.Equal(t, signer == 9, f.takeOnlyReply().Attestations != nil)
 	}
 }
 

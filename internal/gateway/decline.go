@@ -33,7 +33,12 @@ func (g *Gateway) awaitsConfirmation(now time.Time, tracked *trackedPayment, dec
 func (g *Gateway) submitVoid(now time.Time, void unconfirmedVoid) (isHandled bool) {
 	candidate := void.submission.Payment
 	decline := g.checkVoid(now, candidate)
-	if g.getOpenRules().CheckVoidAuthority(void.submission.Void, g.config.Ledger) != nil {
+	if !g.hasVoidAuthority(void.submission.Void) {
+		if g.watchPayment(now, candidate).hasOutcome() || g.isInHistory(candidate) { // Its outcome needs no void.
+			void.submission.IsFollowUp = true
+			g.observePayment(now, &void.submission)
+			return true
+		}
 		decline = DeclineWrongSigner
 	}
 	if decline == "" {
@@ -53,7 +58,7 @@ func (g *Gateway) retryUnconfirmedVoids(now time.Time) {
 }
 
 // needsDecline reports whether a request waits for an admitted payment that has no entry and cannot get one: earlier
-// payments have taken its funds, or it has expired and its refusal is not near. That of a ranged payment waits for its
+// payments have taken its funds, its key is replaced, or it has expired and its refusal is not near. That of a ranged payment waits for its
 // last epoch. That of an exact one takes a few checkpoints, unless the time floor lags.
 func (g *Gateway) needsDecline(now time.Time, tracked *trackedPayment) bool {
 	candidate := tracked.candidate
@@ -63,5 +68,5 @@ func (g *Gateway) needsDecline(now time.Time, tracked *trackedPayment) bool {
 	if !candidate.IsRanged() {
 		now = now.Add(-maxBlockedTime)
 	}
-	return g.config.Tracker.IsUnpayable(candidate) || lane.IsExpired(candidate.ExpiresAt, uint64(now.UnixMilli()))
+	return g.config.Tracker.IsUnpayable(candidate) || g.checkAuthority(candidate) == DeclineWrongSigner || lane.IsExpired(candidate.ExpiresAt, uint64(now.UnixMilli()))
 }

@@ -134,8 +134,8 @@ func (g *Gateway) trackSubmission(now time.Time, submission Submission) {
 		g.adoptObserved(now, tracked, candidate)
 	}
 	g.addRequest(now, tracked, &submission)
-	if submission.Void != nil {
-		g.addVoid(tracked, submission.Void)
+	if !tracked.hasOutcome() && tracked.state != stateObserved {
+		g.adoptAuthority(tracked, &submission)
 	}
 	switch {
 	case tracked.hasOutcome(), tracked.state == stateObserved:
@@ -206,7 +206,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 		return tracked.state == stateDropped
 	})
 	g.sendFirstRequests(now)
-	g.config.Certifier.Tick()
+	g.config.Certifier.Tick(now)
 	g.collector.FinishMeasurements(now)
 	delays := g.congestion.recordTick(now, interval, g.config.Members, g.controller.delays, pendingCount, maxQueuedTime)
 	g.controller.AdjustLimit(elapsed, queuedCount, delays)

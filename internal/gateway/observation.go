@@ -15,11 +15,7 @@ const maxObservationsPerPayment = maxRequestsPerPayment / 2
 // observePayment handles a Submission with IsObservation or IsFollowUp. Its payment can lack a signature, so it is never admitted or forwarded.
 func (g *Gateway) observePayment(now time.Time, submission *Submission) {
 	observed := submission.Payment
-	tracked := g.byID[observed.ID]
-	if tracked == nil {
-		tracked = &trackedPayment{submittedAt: now}
-		g.startTracking(tracked, observed)
-	}
+	tracked := g.watchPayment(now, observed)
 	if submission.SpendProof != nil {
 		g.sendSpendProof(tracked, submission)
 	}
@@ -33,6 +29,16 @@ func (g *Gateway) observePayment(now time.Time, submission *Submission) {
 	} else {
 		g.recordNewEntry(observed)
 	}
+}
+
+// watchPayment tracks a payment in stateObserved, unless it is tracked already. Without a request, the next tick drops it.
+func (g *Gateway) watchPayment(now time.Time, observed *lane.Payment) *trackedPayment {
+	tracked := g.byID[observed.ID]
+	if tracked == nil {
+		tracked = &trackedPayment{submittedAt: now}
+		g.startTracking(tracked, observed)
+	}
+	return tracked
 }
 
 // followObserved records the most advanced entry of an observed payment, which tells when to ask the attestors.

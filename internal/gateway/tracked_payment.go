@@ -49,6 +49,8 @@ type trackedPayment struct {
 	confirmBy time.Time
 
 	state paymentState
+	// isSigned tells that candidate has a verified signature. Without one, the gateway forwards at most a cancellation.
+	isSigned bool
 	// isContested tells that the gateway has seen a rival of the payment.
 	isContested bool
 	// isHedge tells that the latest submission had a low priority, so another gateway has usually forwarded the payment too.
@@ -126,7 +128,7 @@ func (t *trackedPayment) becomeAdmitted() { t.state = stateAdmitted }
 
 func (t *trackedPayment) becomeObserved() {
 	t.gateway.releasePayment(t)
-	t.state, t.route, t.void = stateObserved, route{}, nil
+	t.state, t.route, t.void, t.isSigned = stateObserved, route{}, nil, false
 }
 
 func (t *trackedPayment) becomeSettled(outcome payment.Outcome) {

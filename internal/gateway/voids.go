@@ -49,13 +49,6 @@ func (g *Gateway) checkVoid(now time.Time, candidate *lane.Payment) Decline {
 	return ""
 }
 
-// addVoid keeps the first void with a proof, and otherwise the first one, until its key is replaced.
-func (g *Gateway) addVoid(tracked *trackedPayment, void *payment.Void) {
-	if tracked.void == nil || g.getOpenRules().CheckVoidAuthority(tracked.void.Void, g.config.Ledger) != nil || (tracked.void.Authority == payment.AuthorityUnpayable && void.Authority != payment.AuthorityUnpayable) {
-		tracked.void = &trackedVoid{Void: void, entry: lane.NewVoidEntry(g.config.Members.NetworkID, &void.Target.Payment)}
-	}
-}
-
 // isVoiding reports whether the gateway forwards a void instead of the payment. A void without a proof
 // never stops a payment that the payer can make.
 func (g *Gateway) isVoiding(now time.Time, tracked *trackedPayment) bool {

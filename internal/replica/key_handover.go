@@ -7,6 +7,7 @@ import (
 
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
 )
@@ -64,7 +65,7 @@ func (r *Replica) followGovernance() {
 		r.configurationHash = r.header.ConfigurationRoot
 		r.keyring.current.Store(new(r.getKeyring(state.Current)))
 		for _, index := range r.handedOver {
-			r.peers[index].isFaulty = false // The old keyring has rejected whatever the new key has signed.
+			r.faultyPeers.RemovePeer(index) // The old keyring has rejected whatever the new key has signed.
 			r.leases.ReplacePeer(index)
 			r.gateway.ReplaceAttestor(index)
 			r.certifier.ReplaceSigner(index)
@@ -86,9 +87,7 @@ func isRetired(config *Config, index protocol.ValidatorIndex) bool {
 
 // replacePeers drops what the old keys of indexes have claimed. It clears every mark of a fault, which can stem from a later certificate.
 func (r *Replica) replacePeers(now time.Time, boundary uint64, indexes []protocol.ValidatorIndex) {
-	for index := range r.peers {
-		r.peers[index].isFaulty = false
-	}
+	r.faultyPeers = peerbudget.NewPenalties(peerbudget.FirstExclusionDuration)
 	r.recovery.HandleHandover(now, boundary, indexes)
 	for _, index := range indexes {
 		r.reads.DropReplies(index)

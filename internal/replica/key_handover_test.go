@@ -128,7 +128,9 @@ func TestValidatorsThatMissAHandoverCatchUp(t *testing.T) {
 			returnHost(n)
 			n.isLost = nil
 			n.runUntilVoting(laggingID)
-			require.False(t, slices.ContainsFunc(n.hosts[laggingID].GetReplica().peers, func(peer peerState) bool { return peer.isFaulty }))
+			for peer := range n.hosts[laggingID].GetReplica().peers {
+				require.False(t, n.hosts[laggingID].GetReplica().isFaulty(protocol.ValidatorIndex(peer)))
+			}
 		})
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/networktime"
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/peerhealth"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/reads"
@@ -80,7 +81,9 @@ type Replica struct {
 	hasEnded bool
 
 	peers []peerState
-	idle  idleState
+	// faultyPeers holds those that have sent a certificate, checkpoint or batch that no honest validator sends.
+	faultyPeers *peerbudget.Penalties
+	idle        idleState
 
 	networkClock *networktime.Clock
 	steadyClock  *networktime.SteadyClock
@@ -105,13 +108,11 @@ type Replica struct {
 	lastReportOffset, clockOffset time.Duration
 }
 
-// peerState is what a validator knows about one other. Nothing in it is verified except isFaulty.
+// peerState is what a validator knows about one other. Nothing in it is verified.
 type peerState struct {
 	view uint32
 	// nonce identifies the latest start of the peer.
 	nonce uint64
-	// isFaulty means that it has sent a certificate, checkpoint or batch that no honest validator sends.
-	isFaulty bool
 }
 
 // SetTiming replaces the timing from the next tick on. It ignores a timing that is not valid.
@@ -124,6 +125,7 @@ func (r *Replica) SetTiming(timing Timing) {
 // Tick implements Machine.
 func (r *Replica) Tick(now time.Time) time.Time {
 	r.now = now
+	r.faultyPeers.AdvanceTime(now)
 	if r.conflict != nil {
 		r.gateway.ExpireRequests(now)
 		return now.Add(fastpath.RefreshInterval)
@@ -224,6 +226,6 @@ func (r *Replica) getTime() time.Time { return r.now }
 
 func (r *Replica) getHeader() *ledger.Header { return r.header }
 
-func (r *Replica) isFaulty(peer protocol.ValidatorIndex) bool { return r.peers[peer].isFaulty }
+func (r *Replica) isFaulty(peer protocol.ValidatorIndex) bool { return r.faultyPeers.HasPeer(peer) }
 
-func (r *Replica) markFaulty(peer protocol.ValidatorIndex) { r.peers[peer].isFaulty = true }
+func (r *Replica) markFaulty(peer protocol.ValidatorIndex) { r.faultyPeers.AddPeer(peer) }

@@ -44,6 +44,8 @@ type Fixture struct {
 	Keyrings []protocol.Keyring
 	// OnEntry is called for each new entry.
 	OnEntry func(now time.Time, added *lane.Payment)
+	// UpgradesHeader is that of each ledger.Input.
+	UpgradesHeader bool
 
 	t       *testing.T
 	heights [LaneCount]int
@@ -131,7 +133,9 @@ func (f *Fixture) DecidePayment(laneIndex int, candidate *lane.Payment) {
 // ApplyCheckpoint applies the next checkpoint, with the eligible payments.
 func (f *Fixture) ApplyCheckpoint(eligible ...*lane.Payment) {
 	header := f.Ledger.GetHeader()
-	transition := f.Ledger.Prepare(ledger.Input{Key: sha256.Sum256(header.Encode()), TimeMillis: uint64(f.Now.UnixMilli()), Schedule: header.Schedule, Eligible: eligible})
+	transition := f.Ledger.Prepare(ledger.Input{
+		Key: sha256.Sum256(header.Encode()), TimeMillis: uint64(f.Now.UnixMilli()), UpgradesHeader: f.UpgradesHeader, Schedule: header.Schedule, Eligible: eligible,
+	})
 	f.Ledger.Commit(transition)
 	f.Voter.Advance()
 	f.Tracker.Advance()
