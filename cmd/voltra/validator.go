@@ -190,7 +190,7 @@ func newProposeCouncilCommand() *cobra.Command {
 			}
 			keys, err := parseEach(input.arguments, func(text string) ([32]byte, error) { return parseKeyAddress("ADDRESS", text) })
 			appointment := governance.Appointment{Mandate: mandate, Keys: keys}
-			if appointment.NoticeEpochs = uint64(max(0, notice/operator.EpochDuration)); mandate.MaxSeatCount == 0 {
+			if appointment.NoticeEpochs = governance.CountEpochs(notice); mandate.MaxSeatCount == 0 {
 				appointment.MaxSeatCount = max(1, len(input.snapshot.Seats)/20)
 			}
 			if invalid := appointment.Validate(); err == nil && invalid != nil {

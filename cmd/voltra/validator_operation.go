@@ -117,9 +117,9 @@ func newOperationCommand(use, summary string, checkArguments cobra.PositionalArg
 	keyPath := command.Flags().String("key", "", "the `file` with the operator key; for a seat of the genesis, that is at first the validator's key")
 	getSeatID := addSeatFlag(command, "the `ID` of the seat or council member that signs, if several have the key")
 	outputPath := command.Flags().String("output", "", "write the signed operation to this `file` for 'submit', instead of submitting it")
-	validity := command.Flags().Duration("valid-for", 7*24*time.Hour, "the time after the state's checkpoint in which the operation can apply, counted in epochs of 2 s")
+	validity := command.Flags().Duration("valid-for", 7*24*time.Hour, "the least time in which the operation can apply")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		const minValidity, maxValidity = governanceTimeout, governance.LifetimeEpochs * operator.EpochDuration
+		const minValidity, maxValidity = governanceTimeout, governance.LifetimeEpochs * governance.EpochDuration
 		switch {
 		case *keyPath == "":
 			return cli.NewUsageError("--key is required")
@@ -137,7 +137,7 @@ func newOperationCommand(use, summary string, checkArguments cobra.PositionalArg
 			if err != nil {
 				return err
 			}
-			encoded, err := session.snapshot.SignRequest(seed, operator.Request{Kind: kind, Body: body, AuthorID: getSeatID(), ValidEpochs: uint64(*validity / operator.EpochDuration)})
+			encoded, err := session.snapshot.SignRequest(seed, operator.Request{Kind: kind, Body: body, AuthorID: getSeatID(), ValidEpochs: governance.CountEpochs(*validity)})
 			if err != nil {
 				return err
 			} else if *outputPath == "" {
@@ -147,7 +147,7 @@ func newOperationCommand(use, summary string, checkArguments cobra.PositionalArg
 				return err
 			}
 			result, text := session.describeOperation(encoded)
-			return cli.Print(command, result, fmt.Sprintf("%sWrote %s, which is valid up to checkpoint %d. Pass it to 'voltra validator submit'.", text, *outputPath, result.LastEpoch))
+			return cli.Print(command, result, fmt.Sprintf("%sWrote %s, which is valid %s. Pass it to 'voltra validator submit'.", text, *outputPath, result.validity))
 		})
 	}
 	return command
@@ -180,12 +180,14 @@ type operationResult struct {
 	// Checkpoint is a certified one by which the operation has been applied.
 	Checkpoint uint64 `json:"checkpoint,omitempty"`
 	Tally      string `json:"tally,omitempty"`
+	validity   string
 }
 
 // describeOperation takes an operation that is valid in s.snapshot.
 func (s governanceSession) describeOperation(encoded []byte) (result operationResult, text string) {
 	operation, _ := governance.DecodeOperation(encoded)
 	result = operationResult{Description: s.snapshot.DescribeOperation(operation), LastEpoch: operation.LastEpoch, MotionID: operator.GetMotionID(s.Genesis.NetworkID, operation)}
+	result.validity = operator.DescribeValidity(operation)
 	if text = fmt.Sprintf("Operation: %s\n", result.Description); result.MotionID != "" {
 		text += fmt.Sprintf("Motion:    %s\n", result.MotionID)
 	}

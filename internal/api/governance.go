@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -63,7 +64,7 @@ func (s *Server) submitOperation(_ context.Context, input *struct{ Body EncodedO
 	if state == nil || !s.config.Backend.IsReady() {
 		return nil, errNotReady
 	}
-	if _, err := state.ApplyOperation(number+1, input.Body.Operation); err != nil {
+	if _, err := state.ApplyOperation(number+1, uint64(time.Now().UnixMilli()), input.Body.Operation); err != nil {
 		return nil, newProblem(http.StatusUnprocessableEntity, "invalid_operation", "%v", err)
 	}
 	if !s.config.Governance.SubmitOperation(input.Body.Operation) {

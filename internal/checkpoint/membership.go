@@ -38,7 +38,9 @@ func ReadOperations(reader *wire.Reader) (operations [][]byte) {
 // ApplyOperations returns the governance state of the snapshot after state, whose proposal has operations.
 func ApplyOperations(state ledger.Ledger, operations [][]byte) *governance.State {
 	previous := state.GetHeader()
-	return state.GetGovernance().ApplyCheckpoint(governance.Checkpoint{Number: previous.Number + 1, PreviousPaymentCount: int(previous.PaymentCount), Operations: operations})
+	return state.GetGovernance().ApplyCheckpoint(governance.Checkpoint{
+		Number: previous.Number + 1, PreviousTimeMillis: previous.TimeMillis, PreviousPaymentCount: int(previous.PaymentCount), Operations: operations,
+	})
 }
 
 // DisableVoting ends the reports, votes and proposals, because a later checkpoint is known to be certified (R20).

@@ -127,7 +127,7 @@ func (s *State) replaceKeys(number uint64, operation *Operation) error {
 	case s.findCandidateIndex(seat.SeatID) >= 0:
 		return fmt.Errorf("seat %d already gets new keys in epoch %d", seat.SeatID, s.Pending.FirstEpoch)
 	}
-	return cmp.Or(checkNotLeaving(seat.SeatID, seat.LeavingSince), seat.chargePeerChange(number), s.addCandidate(number, &descriptor, seat.SeatID))
+	return cmp.Or(checkNotLeaving(seat.SeatID, seat.LeavingSince), s.chargePeerChange(seat, number), s.addCandidate(number, &descriptor, seat.SeatID))
 }
 
 func (s *State) markReady(number uint64, operation *Operation) (*State, error) {

@@ -18,7 +18,7 @@ const MaxCouncilSize = 64
 type Mandate struct {
 	// Threshold is the number of members that pass a motion.
 	Threshold int
-	// NoticeEpochs is the number of checkpoints from then to its effect. Meanwhile, f+1 seats can veto it.
+	// NoticeEpochs is the duration from then to its effect. Meanwhile, f+1 seats can veto it.
 	NoticeEpochs uint64
 	// MaxSeatCount limits the admissions and expulsions, vetoed ones included, that it passes within any LifetimeEpochs.
 	MaxSeatCount int
@@ -103,8 +103,9 @@ func (c *Council) CountMembers(ids []membership.SeatID) (count int) {
 	return count
 }
 
-// checkAuthority returns the value of PassedAt after c passes a motion with content in checkpoint number, or the reason why it cannot.
-func (c *Council) checkAuthority(number uint64, content []byte) (passedAt []uint64, err error) {
+// checkCouncilAuthority returns the value of PassedAt after the council passes a motion with content in checkpoint number, or the reason why it cannot.
+func (s *State) checkCouncilAuthority(number uint64, content []byte) (passedAt []uint64, err error) {
+	c := &s.Council
 	action, err := DecodeAction(content)
 	if err != nil {
 		return nil, err
@@ -112,18 +113,18 @@ func (c *Council) checkAuthority(number uint64, content []byte) (passedAt []uint
 	if action.Kind == ActionAppoint {
 		return nil, errors.New("only a seat can propose a council")
 	}
-	passedAt = slices.DeleteFunc(slices.Clone(c.PassedAt), func(checkpoint uint64) bool { return checkpoint+LifetimeEpochs <= number })
+	passedAt = slices.DeleteFunc(slices.Clone(c.PassedAt), func(checkpoint uint64) bool { return !s.HasTimedDurations() && checkpoint+LifetimeEpochs <= number })
 	if len(passedAt)+action.countSeats() > c.MaxSeatCount {
-		return nil, fmt.Errorf("motion has %d seats, and the council has used %d of its limit of %d in %d epochs", action.countSeats(), len(passedAt), c.MaxSeatCount, LifetimeEpochs)
+		return nil, fmt.Errorf("motion has %d seats, and the council has used %d of its limit of %d in 30 days", action.countSeats(), len(passedAt), c.MaxSeatCount)
 	}
 	return append(passedAt, slices.Repeat([]uint64{number}, action.countSeats())...), nil
 }
 
 // startNotice sets motion.EffectiveAt if the approvals have just reached Threshold.
-func (c *Council) startNotice(number uint64, motion *Motion) (err error) {
-	if c.HasProposed(*motion) && motion.EffectiveAt == 0 && c.CountMembers(motion.Approvals) >= c.Threshold {
+func (s *State) startNotice(number uint64, motion *Motion) (err error) {
+	if c := &s.Council; c.HasProposed(*motion) && motion.EffectiveAt == 0 && c.CountMembers(motion.Approvals) >= c.Threshold {
 		motion.EffectiveAt = number + c.NoticeEpochs
-		c.PassedAt, err = c.checkAuthority(number, motion.Content)
+		c.PassedAt, err = s.checkCouncilAuthority(number, motion.Content)
 	}
 	return err
 }
@@ -162,16 +163,21 @@ func (s *State) isVetoed(motion *Motion) bool {
 	return s.CountSeats(motion.Vetoes) > s.Current.Parameters.FaultyCount
 }
 
-// executeDueMotions closes the motions whose notice ends with checkpoint number. One has no effect if f has fallen below its vetoes.
-func (s *State) executeDueMotions(number uint64) *State {
+// GetNoticeStart returns the checkpoint in which the council has passed motion, or 0.
+func (s *State) GetNoticeStart(motion *Motion) uint64 {
+	return max(motion.EffectiveAt, s.Council.NoticeEpochs) - s.Council.NoticeEpochs
+}
+
+// executeDueMotions closes the motions whose notice ends with checkpoint. One has no effect if f has fallen below its vetoes.
+func (s *State) executeDueMotions(checkpoint Checkpoint) *State {
 	for _, motion := range s.Motions {
-		if motion.EffectiveAt == 0 || motion.EffectiveAt > number {
+		if motion.EffectiveAt == 0 || !s.hasElapsed(s.GetNoticeStart(&motion), s.Council.NoticeEpochs, checkpoint) {
 			continue
 		}
 		if s = s.cloneState(); s.isVetoed(&motion) {
 			s.closeMotion(motion.ID)
 		} else {
-			s.executeMotion(number, motion)
+			s.executeMotion(checkpoint.Number, motion)
 		}
 	}
 	return s

@@ -4,18 +4,21 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
-const stateVersion = 1
+// Version 2 appends the fields of timed durations. A state without any has version 1.
+const stateVersion1, stateVersion2 = 1, 2
 
 // Encode returns the only encoding of s.
 func (s *State) Encode() []byte {
-	encoded := wire.AppendBool(wire.AppendBytes([]byte{stateVersion}, s.Current.Encode()), s.Pending != nil)
+	encoded := wire.AppendBool(wire.AppendBytes([]byte{stateVersion1}, s.Current.Encode()), s.Pending != nil)
 	if s.Pending != nil {
 		encoded = wire.AppendBytes(encoded, s.Pending.Encode())
 	}
@@ -31,14 +34,36 @@ func (s *State) Encode() []byte {
 	encoded = appendList(s.Council.appendTo(encoded), s.Council.Members, func(member *Operator, encoded []byte) []byte {
 		return appendProgress(append(wire.AppendUvarint(encoded, member.ID), member.Key[:]...), &member.Progress)
 	})
-	return appendNumbers(encoded, s.Council.PassedAt)
+	encoded = appendNumbers(encoded, s.Council.PassedAt)
+	if len(s.Timestamps) == 0 && !slices.ContainsFunc(s.Seats, func(seat Seat) bool { return seat.PeerChangeCount > 0 }) {
+		return encoded
+	}
+	encoded[0] = stateVersion2
+	for index := range s.Seats {
+		encoded = wire.AppendUvarint(wire.AppendUvarint(encoded, s.Seats[index].PeerChangeCount), s.Seats[index].PeerChangeDayStart)
+	}
+	return appendList(encoded, slices.Sorted(maps.Keys(s.Timestamps)), func(start *uint64, encoded []byte) []byte {
+		return wire.AppendUvarint(wire.AppendUvarint(encoded, *start), s.Timestamps[*start])
+	})
+}
+
+func (s *State) readTimedDurations(reader *wire.Reader) {
+	for index := range s.Seats {
+		s.Seats[index].PeerChangeCount, s.Seats[index].PeerChangeDayStart = reader.ReadUvarint(), reader.ReadUvarint()
+	}
+	s.Timestamps = map[uint64]uint64{}
+	for range reader.ReadCount(2) {
+		start := reader.ReadUvarint()
+		s.Timestamps[start] = reader.ReadUvarint()
+	}
 }
 
 // DecodeState is the inverse of State.Encode. It does not compare encoded with a certified governance root.
 func DecodeState(network payment.NetworkID, encoded []byte) (*State, error) {
 	reader, s := wire.NewReader(encoded), &State{}
-	if version := reader.ReadUint8(); version != stateVersion {
-		return nil, fmt.Errorf("governance state has version %d, expected %d", version, stateVersion)
+	version := reader.ReadUint8()
+	if version != stateVersion1 && version != stateVersion2 {
+		return nil, fmt.Errorf("governance state has version %d, expected %d or %d", version, stateVersion1, stateVersion2)
 	}
 	var currentError, pendingError error
 	if s.Current, currentError = membership.DecodeConfiguration(network, reader.ReadBytes()); reader.ReadBool() {
@@ -61,6 +86,9 @@ func DecodeState(network payment.NetworkID, encoded []byte) (*State, error) {
 		return Operator{ID: readSeatID(reader), Key: read32Bytes(reader), Progress: readProgress(reader)}
 	})
 	s.Council.PassedAt = readList(&reader, (*wire.Reader).ReadUvarint)
+	if version == stateVersion2 {
+		s.readTimedDurations(&reader)
+	}
 	if err := cmp.Or(currentError, pendingError, reader.Finish()); err != nil {
 		return nil, fmt.Errorf("decode governance state: %w", err)
 	}

@@ -19,9 +19,9 @@ var operators = governancetest.Operators(getSeed)
 // chain applies checkpoints, and checks the invariants of each State.
 type chain struct {
 	*governance.State
-	t            *testing.T
-	number       uint64
-	paymentCount int
+	t                  *testing.T
+	number, timeMillis uint64
+	paymentCount       int
 }
 
 func newChain(t *testing.T, validatorCount int) *chain {
@@ -29,7 +29,7 @@ func newChain(t *testing.T, validatorCount int) *chain {
 	for index := range validators {
 		validators[index] = governancetest.NewDescriptor(payment.NetworkID{}, getSeed(membership.PeerID(index)), "host:1").Validator.Validator
 	}
-	network, err := genesis.NewWithTestWallets(genesis.Options{Validators: validators}, 1)
+	network, err := genesis.NewWithTestWallets(genesis.Options{Validators: validators, WireVersion: currentVersion}, 1)
 	require.NoError(t, err)
 	return &chain{State: governance.NewState(network), t: t}
 }
@@ -38,7 +38,7 @@ func (c *chain) applyOperations(operations ...[]byte) {
 	previous := c.State
 	previousEncoding := previous.Encode()
 	c.number++
-	c.State = previous.ApplyCheckpoint(governance.Checkpoint{Number: c.number, PreviousPaymentCount: c.paymentCount, Operations: operations})
+	c.State = previous.ApplyCheckpoint(governance.Checkpoint{Number: c.number, PreviousTimeMillis: c.timeMillis, PreviousPaymentCount: c.paymentCount, Operations: operations})
 	require.Equal(c.t, previousEncoding, previous.Encode(), "ApplyCheckpoint has modified its receiver")
 	if c.State == previous {
 		return
@@ -152,7 +152,7 @@ func TestReplacedKeysKeepTheSeatAndItsIndex(t *testing.T) {
 	require.Equal(t, descriptor.Validator, c.Seats[2].Validator)
 	require.EqualValues(t, 1, c.Seats[2].Counter)
 	require.Equal(t, membership.PeerID(2), c.Retired[0].PeerID)
-	_, err := c.ApplyOperation(c.number+1, signedByOldKey)
+	_, err := c.ApplyOperation(c.number+1, 0, signedByOldKey)
 	require.ErrorContains(t, err, "is not signed by")
 }
 
@@ -184,7 +184,7 @@ func TestInvalidOperationHasAnErrorAndNoEffect(t *testing.T) {
 		{"expected host:port", signReplacement(getSeed(9), "host:65536", func(*governance.Descriptor) {})},
 		{"not signed by its public_key", signReplacement(getSeed(9), "host:1", func(descriptor *governance.Descriptor) { descriptor.Name = "other" })},
 	} {
-		_, err := c.ApplyOperation(2, test.operation)
+		_, err := c.ApplyOperation(2, 0, test.operation)
 		require.ErrorContains(t, err, test.expectedError)
 		require.Same(t, c.State, c.ApplyCheckpoint(governance.Checkpoint{Number: 2, Operations: [][]byte{test.operation}}))
 	}

@@ -23,7 +23,7 @@ type Motion struct {
 	Content []byte
 	// Approvals starts with the proposer. It and Vetoes can hold seats that have left, which do not count.
 	Approvals, Vetoes []membership.SeatID
-	// EffectiveAt is the checkpoint that ends the notice of a motion that the Council has passed, or 0.
+	// EffectiveAt is the first checkpoint that can end the notice of a motion that the Council has passed, or 0.
 	EffectiveAt uint64
 }
 
@@ -38,7 +38,7 @@ func (s *State) proposeMotion(number uint64, operation *Operation) error {
 		return err
 	}
 	if s.Council.FindMember(operation.SeatID) != nil {
-		if _, err := s.Council.checkAuthority(number, operation.Body); err != nil {
+		if _, err := s.checkCouncilAuthority(number, operation.Body); err != nil {
 			return err
 		}
 	}
@@ -77,7 +77,7 @@ func (s *State) approveMotion(number uint64, operation *Operation) error {
 
 func (s *State) addApproval(number uint64, motion *Motion, id membership.SeatID) error {
 	if motion.Approvals = append(slices.Clip(motion.Approvals), id); s.CountSeats(motion.Approvals) < s.Current.Parameters.Quorum {
-		return s.Council.startNotice(number, motion)
+		return s.startNotice(number, motion)
 	}
 	s.executeMotion(number, *motion)
 	return nil

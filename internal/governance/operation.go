@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	operationDomain  = "voltra/operation/1"
-	operationVersion = 1
+	operationDomain = "voltra/operation/1"
+	// Version 2 adds ExpiresAtMillis.
+	operationVersion1, operationVersion2 = 1, 2
 	// MaxOperationBytes limits one encoded operation.
 	MaxOperationBytes = 16 << 10
 	// MaxProposalOperations limits the operations of one proposal.
@@ -59,15 +60,37 @@ type Signer func(digest protocol.Hash) payment.Signature
 type Operation struct {
 	Kind   Kind
 	SeatID membership.SeatID
-	// Counter prevents a replay. LastEpoch is the last checkpoint that can apply the operation.
+	// Counter prevents a replay. LastEpoch is the last checkpoint that can apply the operation regardless of its time.
 	Counter, LastEpoch uint64
-	Body               []byte
-	Signature          payment.Signature
+	// ExpiresAtMillis is 0, or a Unix time before which later checkpoints can apply it too. It needs State.HasTimedDurations.
+	ExpiresAtMillis uint64
+	Body            []byte
+	Signature       payment.Signature
+}
+
+// CounterID identifies the counter of an operation. Of the operations that are valid in one State, only one for each can apply.
+type CounterID struct {
+	seatID membership.SeatID
+	// kind is 0 for the counter of the operator key.
+	kind Kind
+}
+
+// GetCounterID returns the counter that o uses.
+func (o *Operation) GetCounterID() CounterID {
+	if o.Kind == KindReady || o.Kind == KindDeclareVersion {
+		return CounterID{o.SeatID, o.Kind}
+	}
+	return CounterID{seatID: o.SeatID}
 }
 
 func (o *Operation) encodeSignedPart() []byte {
-	encoded := wire.AppendUvarint([]byte{operationVersion, byte(o.Kind)}, o.SeatID)
-	return wire.AppendBytes(wire.AppendUvarint(wire.AppendUvarint(encoded, o.Counter), o.LastEpoch), o.Body)
+	encoded := wire.AppendUvarint([]byte{operationVersion1, byte(o.Kind)}, o.SeatID)
+	encoded = wire.AppendBytes(wire.AppendUvarint(wire.AppendUvarint(encoded, o.Counter), o.LastEpoch), o.Body)
+	if o.ExpiresAtMillis == 0 {
+		return encoded
+	}
+	encoded[0] = operationVersion2
+	return wire.AppendUvarint(encoded, o.ExpiresAtMillis)
 }
 
 // ComputeDigest returns what Signature signs. It identifies the operation.
@@ -84,10 +107,17 @@ func (o *Operation) SignAndEncode(network payment.NetworkID, signDigest Signer) 
 // DecodeOperation is the inverse of Operation.SignAndEncode. Body aliases encoded.
 func DecodeOperation(encoded []byte) (*Operation, error) {
 	reader := wire.NewReader(encoded)
-	if version := reader.ReadUint8(); version != operationVersion || len(encoded) > MaxOperationBytes {
-		return nil, fmt.Errorf("operation has version %d and %d bytes, expected version %d and at most %d bytes", version, len(encoded), operationVersion, MaxOperationBytes)
+	version := reader.ReadUint8()
+	if version != operationVersion1 && version != operationVersion2 || len(encoded) > MaxOperationBytes {
+		return nil, fmt.Errorf("operation has version %d and %d bytes, expected version %d or %d and at most %d bytes",
+			version, len(encoded), operationVersion1, operationVersion2, MaxOperationBytes)
 	}
 	o := &Operation{Kind: Kind(reader.ReadUint8()), SeatID: readSeatID(&reader), Counter: reader.ReadUvarint(), LastEpoch: reader.ReadUvarint(), Body: reader.ReadBytes()}
+	if version == operationVersion2 {
+		if o.ExpiresAtMillis = reader.ReadUvarint(); o.ExpiresAtMillis == 0 {
+			reader.Fail()
+		}
+	}
 	if reader.ReadInto(o.Signature[:]); reader.Finish() != nil {
 		return nil, fmt.Errorf("decode operation: %w", wire.ErrMalformed)
 	}
@@ -95,12 +125,16 @@ func DecodeOperation(encoded []byte) (*Operation, error) {
 }
 
 // ApplyOperation returns the State after one operation in checkpoint number, or the reason why that is invalid.
-func (s *State) ApplyOperation(number uint64, encoded []byte) (*State, error) {
+// timeMillis is the time of the previous checkpoint.
+func (s *State) ApplyOperation(number, timeMillis uint64, encoded []byte) (*State, error) {
 	operation, err := DecodeOperation(encoded)
 	if err != nil {
 		return nil, err
 	}
-	if operation.LastEpoch < number || operation.LastEpoch > number+LifetimeEpochs {
+	if operation.ExpiresAtMillis != 0 && !s.HasTimedDurations() {
+		return nil, fmt.Errorf("operation has version %d, which needs wire version %d", operationVersion2, wire.Version10)
+	}
+	if operation.LastEpoch < number && operation.ExpiresAtMillis <= timeMillis || operation.LastEpoch > number+LifetimeEpochs {
 		return nil, fmt.Errorf("last_epoch is %d, expected %d to %d", operation.LastEpoch, number, number+LifetimeEpochs)
 	}
 	if (operation.Kind == KindLeave || operation.Kind == KindReady) && len(operation.Body) > 0 {

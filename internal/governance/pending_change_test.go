@@ -37,6 +37,6 @@ func TestVotingKeyHasOneSeat(t *testing.T) {
 	descriptor := governancetest.NewReplacement(c.Current.NetworkID, getSeed(c.NextPeerID), "host:2", 0)
 	descriptor.PublicKey = c.Seats[1].PublicKey
 	descriptor.Signature = governancetest.NewSigner(getSeed(1))(descriptor.ComputeDigest(c.Current.NetworkID))
-	_, err := c.ApplyOperation(1, operators.SignOperation(c.State, 0, governance.KindReplaceKeys, descriptor.AppendTo(nil)))
+	_, err := c.ApplyOperation(1, 0, operators.SignOperation(c.State, 0, governance.KindReplaceKeys, descriptor.AppendTo(nil)))
 	require.ErrorContains(t, err, "already belongs to seat 1")
 }

@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"fmt"
 
 	"voltra.dev/voltra/internal/edverify"
@@ -26,8 +27,10 @@ type Seat struct {
 	Declaration
 	// LeavingSince is the checkpoint that has requested the removal of the seat, or 0.
 	LeavingSince uint64
-	// BurstRestoredAt is the checkpoint from which the seat can request peerChangeBurstCount changes again.
+	// BurstRestoredAt is the checkpoint from which the seat can request peerChangeBurstCount changes again, under wire version 9.
 	BurstRestoredAt uint64
+	// PeerChangeCount replaces it in later versions. It falls by one when peerChangeEpochs have elapsed since checkpoint PeerChangeDayStart.
+	PeerChangeCount, PeerChangeDayStart uint64
 }
 
 // Operator is a seat or a council member as the author of operations.
@@ -71,7 +74,18 @@ func checkNotLeaving(id membership.SeatID, leavingSince uint64) error {
 	return nil
 }
 
-func (s *Seat) chargePeerChange(number uint64) error {
+func (s *State) chargePeerChange(seat *Seat, number uint64) error {
+	if !s.HasTimedDurations() {
+		return seat.chargeEpochs(number)
+	}
+	if seat.PeerChangeCount >= peerChangeBurstCount {
+		return fmt.Errorf("seat %d has changed its address or keys too often; the next change is possible a day after checkpoint %d", seat.SeatID, seat.PeerChangeDayStart)
+	}
+	seat.PeerChangeCount, seat.PeerChangeDayStart = seat.PeerChangeCount+1, cmp.Or(seat.PeerChangeDayStart, number)
+	return nil
+}
+
+func (s *Seat) chargeEpochs(number uint64) error {
 	s.BurstRestoredAt = max(s.BurstRestoredAt, number) + peerChangeEpochs
 	if limit := number + peerChangeBurstCount*peerChangeEpochs; s.BurstRestoredAt > limit {
 		return fmt.Errorf("seat %d has changed its address or keys too often; the next change is possible at checkpoint %d", s.SeatID, number+s.BurstRestoredAt-limit)
@@ -89,7 +103,7 @@ func (s *State) setAddress(number uint64, operation *Operation) error {
 		return err
 	}
 	seat.Address = string(operation.Body)
-	return seat.chargePeerChange(number)
+	return s.chargePeerChange(seat, number)
 }
 
 // setOperatorKey also applies to the seat's candidate, whose descriptor would otherwise restore a key that the previous one has chosen.

@@ -28,7 +28,7 @@ func (c *chain) signAs(id membership.SeatID, kind governance.Kind, body []byte) 
 
 func (c *chain) applyValid(operation []byte) {
 	c.t.Helper()
-	_, err := c.ApplyOperation(c.number+1, operation)
+	_, err := c.ApplyOperation(c.number+1, 0, operation)
 	require.NoError(c.t, err)
 	c.applyOperations(operation)
 }
@@ -36,7 +36,7 @@ func (c *chain) applyValid(operation []byte) {
 func (c *chain) expectRejection(operation []byte, expectedError string) {
 	c.t.Helper()
 	encoded := c.Encode()
-	_, err := c.ApplyOperation(c.number+1, operation)
+	_, err := c.ApplyOperation(c.number+1, 0, operation)
 	require.ErrorContains(c.t, err, expectedError)
 	require.Equal(c.t, encoded, c.Encode())
 }

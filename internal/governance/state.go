@@ -38,6 +38,8 @@ type State struct {
 	NextPeerID membership.PeerID
 	// UpgradableSince is the checkpoint since which enough seats have supported the next wire version, or 0.
 	UpgradableSince uint64
+	// Timestamps maps the first checkpoint of each running duration to a time after its certificate, in Unix milliseconds.
+	Timestamps map[uint64]uint64
 }
 
 // NewState returns the State of every snapshot before the first valid operation.
@@ -51,7 +53,7 @@ func NewState(network *genesis.Genesis) *State {
 	return s
 }
 
-// cloneState returns a State whose lists and their elements can be modified, except for the slices inside a Motion and Council.PassedAt.
+// cloneState returns a State whose lists and their elements can be modified, except for the slices inside a Motion, Council.PassedAt and Timestamps.
 func (s *State) cloneState() *State {
 	clone := *s
 	clone.Seats, clone.Candidates, clone.Motions = slices.Clone(s.Seats), slices.Clone(s.Candidates), slices.Clone(s.Motions)
@@ -62,6 +64,8 @@ func (s *State) cloneState() *State {
 // Checkpoint is what one checkpoint contributes to the next State.
 type Checkpoint struct {
 	Number uint64
+	// PreviousTimeMillis is the time of the previous checkpoint.
+	PreviousTimeMillis uint64
 	// PreviousPaymentCount is the number of payments that the previous checkpoint has applied.
 	PreviousPaymentCount int
 	// Operations are encoded. An invalid one has no effect.
@@ -71,30 +75,12 @@ type Checkpoint struct {
 // ApplyCheckpoint returns the State of the next snapshot. It returns s itself if nothing changes.
 func (s *State) ApplyCheckpoint(checkpoint Checkpoint) *State {
 	for _, encoded := range checkpoint.Operations {
-		if next, err := s.ApplyOperation(checkpoint.Number, encoded); err == nil {
+		if next, err := s.ApplyOperation(checkpoint.Number, checkpoint.PreviousTimeMillis, encoded); err == nil {
 			s = next
 		}
 	}
-	return s.executeDueMotions(checkpoint.Number).dropExpired(checkpoint.Number).activatePending(checkpoint.Number).updateUpgradableSince(checkpoint.Number).scheduleChange(checkpoint)
-}
-
-// EpochsPerDay assumes epochs of 2 s.
-const EpochsPerDay = 43_200
-
-// LifetimeEpochs limits an operation, a motion that has not passed, and a candidate that is not ready.
-const LifetimeEpochs = 30 * EpochsPerDay
-
-func (s *State) dropExpired(number uint64) *State {
-	isMotionExpired := func(motion Motion) bool { return motion.EffectiveAt == 0 && motion.ProposedAt+LifetimeEpochs < number }
-	isCandidateExpired := func(candidate Candidate) bool {
-		return candidate.ReadySince == 0 && candidate.AdmittedAt+LifetimeEpochs < number
-	}
-	if !slices.ContainsFunc(s.Motions, isMotionExpired) && !slices.ContainsFunc(s.Candidates, isCandidateExpired) {
-		return s
-	}
-	s = s.cloneState()
-	s.Motions, s.Candidates = slices.DeleteFunc(s.Motions, isMotionExpired), slices.DeleteFunc(s.Candidates, isCandidateExpired)
-	return s
+	s = s.executeDueMotions(checkpoint).dropExpired(checkpoint).updateTimestamps(checkpoint) // A boundary has the rules of the configuration that it ends.
+	return s.activatePending(checkpoint.Number).updateUpgradableSince(checkpoint.Number).scheduleChange(checkpoint)
 }
 
 // GetConfiguration returns the configuration of an epoch from 1 to MinNoticeEpochs after the snapshot of s.

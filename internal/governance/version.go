@@ -83,9 +83,8 @@ func (s *State) isUpgradeDue(checkpoint Checkpoint) bool {
 		return false
 	}
 	_, promptCount := GetUpgradeThresholds(s.Current)
-	dueAt := s.UpgradableSince
-	if s.CountUpgradedSeats() < promptCount {
-		dueAt += UpgradeWaitEpochs
+	if s.CountUpgradedSeats() >= promptCount {
+		return s.canDrain(checkpoint, s.UpgradableSince)
 	}
-	return dueAt <= checkpoint.Number && s.canDrain(checkpoint, dueAt)
+	return s.hasElapsed(s.UpgradableSince, UpgradeWaitEpochs, checkpoint) && s.canDrain(checkpoint, s.UpgradableSince+UpgradeWaitEpochs)
 }

@@ -11,8 +11,8 @@ import (
 	"voltra.dev/voltra/internal/wire"
 )
 
-// currentVersion is that of a new genesis.
-const currentVersion = wire.Version10
+// currentVersion is that of newChain.
+const currentVersion = wire.Version9
 
 func (c *chain) signDeclaration(seatIndex int, signer membership.PeerID, maxVersion uint8) []byte {
 	operation := governance.NewVersionDeclaration(&c.Seats[seatIndex], maxVersion, c.number+1)
@@ -62,9 +62,9 @@ func TestADowngradeRestartsTheWait(t *testing.T) {
 	c.declareVersion(0, minCount, currentVersion+1)
 	c.declareVersion(0, 1, currentVersion)
 	require.Zero(t, c.UpgradableSince)
-	_, err := c.ApplyOperation(1, upgrade)
+	_, err := c.ApplyOperation(1, 0, upgrade)
 	require.ErrorContains(t, err, "counter is 0, expected 2")
-	_, err = c.ApplyOperation(c.number+1, c.signDeclaration(0, 1, currentVersion+1))
+	_, err = c.ApplyOperation(c.number+1, 0, c.signDeclaration(0, 1, currentVersion+1))
 	require.ErrorContains(t, err, "is not signed by the key")
 }
 

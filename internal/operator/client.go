@@ -60,7 +60,7 @@ func (c Client) Submit(ctx context.Context, snapshot *Snapshot, encoded []byte) 
 		}
 		postError := c.SDK.PostOperation(ctx, encoded)
 		if snapshot, err = c.FetchSnapshot(ctx, snapshot.Source.Checkpoint+1); err != nil {
-			return nil, fmt.Errorf("%w; it stays valid up to checkpoint %d, or until the next one of its author: %w", ErrOutcomeUnknown, operation.LastEpoch, cmp.Or(postError, err))
+			return nil, fmt.Errorf("%w; it stays valid %s, or until the next one of its author: %w", ErrOutcomeUnknown, DescribeValidity(operation), cmp.Or(postError, err))
 		}
 		switch progress := snapshot.findProgress(operation.SeatID); {
 		case progress == nil && operation.Kind == governance.KindLeave, progress != nil && progress.LastOperation == digest:

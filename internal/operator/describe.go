@@ -10,8 +10,17 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// EpochDuration converts between epochs and the times that operators type and read.
-const EpochDuration = 24 * time.Hour / governance.EpochsPerDay
+// DescribeValidity says for how long an operation can apply.
+func DescribeValidity(operation *governance.Operation) string {
+	return "up to " + describeEnd(operation.LastEpoch, operation.ExpiresAtMillis, operation.ExpiresAtMillis != 0)
+}
+
+func describeEnd(number, timeMillis uint64, hasTime bool) string {
+	if !hasTime {
+		return fmt.Sprintf("checkpoint %d", number)
+	}
+	return fmt.Sprintf("checkpoint %d or %s, whichever is later", number, time.UnixMilli(int64(timeMillis)).UTC().Format(time.RFC3339))
+}
 
 // DescribeOperation says what a valid operation does, so that its author can check what is signed.
 func (s *Snapshot) DescribeOperation(operation *governance.Operation) string {
@@ -86,5 +95,5 @@ func (s *Snapshot) describeAction(content []byte) string {
 
 func describeMandate(mandate governance.Mandate) string {
 	return fmt.Sprintf("the threshold %d, a notice of %d checkpoints (%v) and a limit of %d seats in 30 days",
-		mandate.Threshold, mandate.NoticeEpochs, time.Duration(mandate.NoticeEpochs)*EpochDuration, mandate.MaxSeatCount)
+		mandate.Threshold, mandate.NoticeEpochs, time.Duration(mandate.NoticeEpochs)*governance.EpochDuration, mandate.MaxSeatCount)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"voltra.dev/voltra/internal/governance"
 	"voltra.dev/voltra/internal/membership"
@@ -55,7 +56,7 @@ type ListedMotion struct {
 	ProposerID membership.SeatID   `json:"proposer_id"`
 	Approvals  []membership.SeatID `json:"approvals"`
 	Vetoes     []membership.SeatID `json:"vetoes"`
-	// EffectiveAt is the checkpoint that ends the notice of a motion that the council has passed, or 0.
+	// EffectiveAt is the first checkpoint that can end the notice of a motion that the council has passed, or 0.
 	EffectiveAt uint64 `json:"effective_at"`
 	Tally       string `json:"tally"`
 }
@@ -117,9 +118,17 @@ func (s *Snapshot) DescribeTally(motion *governance.Motion) string {
 	}
 	councilText := fmt.Sprintf("%d of the required %d council members approve", s.Council.CountMembers(motion.Approvals), s.Council.Threshold)
 	if motion.EffectiveAt != 0 {
-		councilText = fmt.Sprintf("the council has passed it, and it takes effect at checkpoint %d", motion.EffectiveAt)
+		councilText = "the council has passed it, and it takes effect at " + s.describeNoticeEnd(motion)
 	}
 	return fmt.Sprintf("%s; %d of the required %d seats veto; %s", councilText, s.CountSeats(motion.Vetoes), s.Current.Parameters.FaultyCount+1, text)
+}
+
+func (s *Snapshot) describeNoticeEnd(motion *governance.Motion) string {
+	endMillis, isKnown := s.GetEndMillis(s.GetNoticeStart(motion), s.Council.NoticeEpochs)
+	if s.HasTimedDurations() && !isKnown {
+		return fmt.Sprintf("checkpoint %d or in %v, whichever is later", motion.EffectiveAt, time.Duration(s.Council.NoticeEpochs)*governance.EpochDuration)
+	}
+	return describeEnd(motion.EffectiveAt, endMillis, isKnown)
 }
 
 // FormatListing returns the text form of BuildListing.

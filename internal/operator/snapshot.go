@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"time"
 
 	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/genesis"
@@ -56,7 +57,7 @@ type Request struct {
 	Body []byte
 	// AuthorID is nil for the only seat or council member that has the signing key.
 	AuthorID *membership.SeatID
-	// ValidEpochs is the number of checkpoints after the Snapshot that can apply the operation.
+	// ValidEpochs is the duration in which the operation can apply. Its epochs count from the Snapshot, and its time from now.
 	ValidEpochs uint64
 }
 
@@ -77,12 +78,15 @@ func (s *Snapshot) SignRequest(seed [32]byte, request Request) ([]byte, error) {
 	operation := governance.Operation{
 		Kind: request.Kind, SeatID: authors[0].ID, Counter: authors[0].Counter, LastEpoch: s.Source.Checkpoint + request.ValidEpochs, Body: request.Body,
 	}
+	if s.HasTimedDurations() {
+		operation.ExpiresAtMillis = uint64(time.Now().Add(time.Duration(request.ValidEpochs) * governance.EpochDuration).UnixMilli())
+	}
 	encoded := operation.SignAndEncode(s.network.NetworkID, keyring.New(seed, nil).Sign)
 	return encoded, s.checkOperation(encoded)
 }
 
 func (s *Snapshot) checkOperation(encoded []byte) error {
-	if _, err := s.ApplyOperation(s.Source.Checkpoint+1, encoded); err != nil {
+	if _, err := s.ApplyOperation(s.Source.Checkpoint+1, uint64(time.Now().UnixMilli()), encoded); err != nil {
 		return s.newRejection("%w", err)
 	}
 	return nil

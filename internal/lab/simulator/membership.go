@@ -190,7 +190,7 @@ func (s *simulation) submitOperations(state *governance.State) {
 			gateway = s.validators[state.Seats[s.random.IntN(len(state.Seats))].PeerID].process
 		}
 		hasMotion, hasReplacement = hasMotion || !isReplacement && operation.Kind != governance.KindLeave, hasReplacement || isReplacement
-		if _, err := state.ApplyOperation(s.changes.number+1, encoded); err == nil && gateway != nil && !isDeferred {
+		if _, err := state.ApplyOperation(s.changes.number+1, 0, encoded); err == nil && gateway != nil && !isDeferred {
 			gateway.unwrapped.AddOperation(encoded)
 		}
 		return false
