@@ -40,8 +40,8 @@ func New(now time.Time, config Config) (*Replica, error) {
 	members := config.Membership.GetChange(config.Membership.GetSeriesStart(current.Number)).Configuration
 	r := &Replica{
 		config: config, members: members, now: now, random: rand.New(rand.NewChaCha8(config.Seed)),
-		header: config.Ledger.GetHeader(), peers: make([]peerState, len(members.Validators)), faultyPeers: peerbudget.NewPenalties(peerbudget.FirstExclusionDuration),
-		conflict: config.Conflict, configurationHash: current.Hash,
+		header: config.Ledger.GetHeader(), peers: make([]peerState, len(members.Validators)), conflict: config.Conflict, configurationHash: current.Hash,
+		faultyPeers: peerbudget.NewPenalties(peerbudget.FirstExclusionDuration),
 	}
 	r.keyring.current.Store(new(config.Keyring))
 	r.config.Keyring = &r.keyring
