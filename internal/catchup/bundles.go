@@ -124,11 +124,14 @@ func (d *Downloader) requestBundle(now time.Time, pull *bundlePull, number uint6
 	d.config.Actions.Send(wire.NewMessage(wire.KindBundleRequest, number), source)
 }
 
-// chooseSource turns to the backups if no provider can be asked, and half of the time if all have had a timeout.
+// chooseSource turns to the non-members and the backups if no provider can be asked, and half of the time if all have had a timeout.
 func (d *Downloader) chooseSource(now time.Time, pull *bundlePull, number uint64) (source protocol.ValidatorIndex, isFound bool) {
 	best := d.chooseProvider(now, pull, number)
 	isProbed := now.Sub(pull.startedAt) >= bundleHedgeDelay // Until then, replies to the first probe can be missing.
 	if isProbed && (best == nil || (best.getPenalty(now) > 0 && d.config.Random.IntN(2) == 0)) {
+		if holder, isUsable := d.chooseNonMember(now, pull, number); isUsable {
+			return holder, true
+		}
 		if backup, isUsable := d.chooseBackup(now, pull); isUsable {
 			return backup, true
 		}
@@ -218,7 +221,8 @@ func (d *Downloader) handlePulledBundle(from protocol.ValidatorIndex, message []
 	isSender := func(peer protocol.ValidatorIndex) bool { return peer == from }
 	pull.sources, pull.senders = slices.DeleteFunc(pull.sources, isSender), slices.DeleteFunc(pull.senders, isSender)
 	if len(encoded) == 0 {
-		if peerApplied >= number && !slices.Contains(pull.prunedBy, from) {
+		// The fault bound does not cover non-members, so they count only where one answer suffices.
+		if peerApplied >= number && !slices.Contains(pull.prunedBy, from) && (d.isMember(from) || d.isRecoveringWithoutQuorum()) {
 			pull.prunedBy = append(pull.prunedBy, from)
 		}
 		if from == pull.lastSource {

@@ -97,9 +97,10 @@ func (d *Downloader) handlePulledCertificate(from protocol.ValidatorIndex, messa
 				d.env.MarkFaulty(from)
 				return
 			}
-			d.RecordCertificate(now, certificate)
-			d.appliedNumbers[from] = max(d.appliedNumbers[from], certificate.Epoch-1)
-			d.env.OnPulledCertificate(now, from, certificate)
+			if d.RecordCertificate(now, certificate); d.isMember(from) {
+				d.appliedNumbers[from] = max(d.appliedNumbers[from], certificate.Epoch-1)
+				d.env.OnPulledCertificate(now, from, certificate)
+			}
 		}
 	})
 }

@@ -13,6 +13,7 @@
 //     epoch. It doubles with each further copy in transit, because every copy slows the rest (bundles.go). A late
 //     answer is always accepted.
 //   - A provider that had a timeout is asked last for a while. If no other is left, the backups are asked too.
+//   - If no member announces the next bundle, or no certificate forms, the peers without a seat are asked too (non_members.go).
 //   - After 10 s without a certificate, an answer that the bundle is pruned makes the validator ask another one in each
 //     tick, until one announces the bundle or 12 have pruned it.
 package catchup

@@ -53,6 +53,8 @@ type Env struct {
 	GetPermissions func() recovery.Permissions
 	IsFaulty       func(protocol.ValidatorIndex) bool
 	MarkFaulty     func(protocol.ValidatorIndex)
+	// ListNonMembers, if not nil, returns the indexes of the other known peers that Config.Members lacks.
+	ListNonMembers func() []protocol.ValidatorIndex
 	// IsApplying reports whether the next checkpoint is being executed.
 	IsApplying func() bool
 	// CountEpochBytes returns the size of the batches that the validator holds of its larger live epoch.
@@ -81,6 +83,9 @@ type Downloader struct {
 	providers      []provider
 	probedAt       time.Time
 
+	nonMembers         map[protocol.ValidatorIndex]nonMember
+	nonMembersProbedAt time.Time
+
 	// highest.Number is at least the applied checkpoint.
 	highest recovery.HighestCertificate
 	// highestMessage is the encoding of highest, or nil until it is needed.
@@ -108,7 +113,7 @@ func NewDownloader(now time.Time, config Config, env Env) *Downloader {
 		config: config, env: env, assignment: newAssignment(config.Members), startNumber: number, configurationNumber: config.Membership.GetLatest().Number,
 		appliedNumbers: make([]uint64, len(config.Members.Validators)), highest: recovery.HighestCertificate{Number: number, ReceivedAt: now},
 		certificateAskedAt: map[protocol.ValidatorIndex]time.Time{}, isAwaited: map[protocol.ValidatorIndex]bool{},
-		bundles: map[uint64]*checkpoint.Bundle{}, pulls: map[uint64]*bundlePull{},
+		bundles: map[uint64]*checkpoint.Bundle{}, pulls: map[uint64]*bundlePull{}, nonMembers: map[protocol.ValidatorIndex]nonMember{},
 	}
 	for _, index := range d.ListProviders() {
 		d.providers = append(d.providers, provider{index: index})
@@ -134,6 +139,10 @@ func (d *Downloader) HandleMessage(now time.Time, from protocol.ValidatorIndex, 
 
 // RecordProgress processes the answer of another validator to a progress request.
 func (d *Downloader) RecordProgress(now time.Time, from protocol.ValidatorIndex, progress recovery.Progress) {
+	if !d.isMember(from) {
+		d.recordNonMemberProgress(now, from, progress)
+		return
+	}
 	if sender := d.findOwnProvider(from); sender != nil {
 		sender.heardAt = now
 	}
@@ -178,6 +187,7 @@ func (d *Downloader) Tick(now time.Time, isReady bool) {
 	if !isReady {
 		d.probeProviders(now)
 	}
+	d.probeNonMembers(now)
 	d.pullCertificate(now)
 	d.measureReplayRate(now)
 	lag := d.highest.Number - d.env.GetHeader().Number

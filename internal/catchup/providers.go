@@ -44,8 +44,8 @@ type provider struct {
 
 // findProviderRank reports whether server is a provider of peer, and its position among them.
 func (a assignment) findProviderRank(server, peer protocol.ValidatorIndex) (rank int, isProvider bool) {
-	// An observer has the providers of a member.
-	if count := len(a.members.Validators); server == peer || int(server) == int(peer)%count && count > 1 {
+	// A non-member has the providers of a member, and is no provider itself.
+	if count := len(a.members.Validators); server == peer || int(server) >= count || int(server) == int(peer)%count && count > 1 {
 		return 0, false
 	}
 	return a.offsets.FindPosition(protocol.ValidatorIndex((int(server) - int(peer)%len(a.members.Validators) - 1 + len(a.members.Validators)) % len(a.members.Validators)))

@@ -177,11 +177,11 @@ func (s *Server) isProviderOf(peer protocol.ValidatorIndex) bool {
 	return isProvider
 }
 
-// isBackupOf is true for every peer while no certificates form, because the backups do not change then.
+// isBackupOf is true for every peer at a non-member, and while no certificates form, because the backups do not change then.
 func (s *Server) isBackupOf(now time.Time, peer protocol.ValidatorIndex) bool {
 	highest := s.env.GetHighestCertificate()
 	backups := s.assignment.listBackups(peer, highest.Number)
-	return highest.IsSuccessorOverdue(now) || slices.Contains(backups[:], s.config.Self)
+	return int(s.config.Self) >= len(s.config.Members.Validators) || highest.IsSuccessorOverdue(now) || slices.Contains(backups[:], s.config.Self)
 }
 
 // RefillQuotas gives each peer one copy of an applied bundle, divided among its providers.

@@ -105,6 +105,13 @@ func (h *History) GetLatest() *Configuration {
 	return changes[len(changes)-1].Configuration
 }
 
+// GetPrevious returns the predecessor of the latest configuration, or that of the genesis if there is no other.
+// Its members have certified the last boundary, so they can be the only ones that hold it.
+func (h *History) GetPrevious() *Configuration {
+	changes := *h.changes.Load()
+	return changes[max(len(changes)-2, 0)].Configuration
+}
+
 // GetConfiguration returns the configuration of the validators that vote in epoch and certify its checkpoint, unless h lacks a change before epoch.
 func (h *History) GetConfiguration(epoch uint64) *Configuration {
 	changes := *h.changes.Load()

@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -65,7 +66,17 @@ func (r *Replica) handleBoundaryCertificate(now time.Time, certificate *agreemen
 	r.coordinator.HandleCertificate(now, certificate.Signers[r.random.IntN(len(certificate.Signers))], certificate)
 }
 
-// isObserverRequest reports whether a Replica answers a message of kind from a peer that is no member.
-func isObserverRequest(kind wire.Kind) bool {
-	return kind == wire.KindProgressRequest || kind == wire.KindCertificateRequest || kind == wire.KindBundleRequest
+// isCatchUpKind reports whether a Replica processes a message of kind from a peer that is no member.
+func isCatchUpKind(kind wire.Kind) bool {
+	switch kind {
+	case wire.KindProgressRequest, wire.KindProgress, wire.KindCertificateRequest, wire.KindCertificate, wire.KindBundleRequest, wire.KindBundleNotice, wire.KindBundle:
+		return true
+	default:
+		return false
+	}
+}
+
+// encodeUncountedProgress returns a progress reply that serves the catch-up, and counts in no stale test and no normal path (R13).
+func encodeUncountedProgress(nonce, highestNumber, appliedNumber uint64) []byte {
+	return recovery.Progress{Nonce: nonce, HighestNumber: highestNumber, AppliedNumber: appliedNumber, Disk: recovery.DiskStale}.Encode()
 }

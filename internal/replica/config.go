@@ -81,6 +81,8 @@ type Config struct {
 	IsContinuing     bool
 	// getKeyring is SupervisorConfig.GetKeyring, or nil without a Supervisor.
 	getKeyring func(*membership.Configuration) protocol.Keyring
+	// listNonMembers is catchup.Env.ListNonMembers, or nil without a Supervisor.
+	listNonMembers func() []protocol.ValidatorIndex
 	// Ledger is at the last stored checkpoint.
 	Ledger ledger.Ledger
 	Store  Store

@@ -10,7 +10,7 @@ import (
 
 // HandleMessage implements Machine.
 func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, message []byte) {
-	if len(message) == 0 || int(from) >= len(r.peers) && !isObserverRequest(wire.Kind(message[0])) || r.conflict != nil || r.hasEnded {
+	if len(message) == 0 || int(from) >= len(r.peers) && !isCatchUpKind(wire.Kind(message[0])) || r.conflict != nil || r.hasEnded {
 		return
 	}
 	r.now = now

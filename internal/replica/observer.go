@@ -2,12 +2,13 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/catchup"
 	"voltra.dev/voltra/internal/checkpoint"
-	"voltra.dev/voltra/internal/governance"
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/reads"
@@ -15,34 +16,50 @@ import (
 	"voltra.dev/voltra/internal/wire"
 )
 
-// observer downloads certified checkpoints from the members of the latest configuration. It signs nothing but its KindReady.
+// observer downloads certified checkpoints, and serves those that it holds. It signs nothing but its KindReady.
 // It needs no stale test, because the Replica of each later configuration tests the disk as of that one's start (R13).
 type observer struct {
 	downloader *catchup.Downloader
+	server     *catchup.Server
+	egress     *egress.Scheduler
 	members    *membership.Configuration
+	nonce      uint64
+	check      candidateCheck
 	actions    protocol.Actions
 	isFaulty   map[protocol.ValidatorIndex]bool
 	isApplying bool
 }
 
 func (s *Supervisor) startObserver(latest *membership.Change) error {
-	config, o := &s.config, &observer{members: s.scope.members, isFaulty: map[protocol.ValidatorIndex]bool{}}
+	config, self := &s.config, s.scope.getIndex(s.config.Self)
+	o := &observer{
+		egress: config.Egress.Share(), members: s.scope.members, nonce: s.random.Uint64(),
+		check: candidateCheck{highestNumbers: map[protocol.ValidatorIndex]uint64{}}, isFaulty: map[protocol.ValidatorIndex]bool{},
+	}
 	o.downloader = catchup.NewDownloader(s.now, catchup.Config{
-		Genesis: config.Genesis, Membership: config.Membership, Members: o.members, Self: s.scope.getIndex(config.Self), GetKeyring: config.GetKeyring,
-		Cache: s.scope.importConfig(Config{Cache: config.Cache}).Cache, Actions: &o.actions, Random: s.random, Nonce: s.random.Uint64(),
-		IsObserver: true, IsArchive: config.IsArchive, FollowsStateSync: config.FollowsStateSync,
+		Genesis: config.Genesis, Membership: config.Membership, Members: o.members, Self: self, GetKeyring: config.GetKeyring,
+		Cache: s.scope.importConfig(Config{Cache: config.Cache}).Cache, Actions: &o.actions, Random: s.random, Nonce: o.nonce,
+		Certificate: config.Certificate, IsObserver: true, IsArchive: config.IsArchive, FollowsStateSync: config.FollowsStateSync,
 	}, catchup.Env{
 		GetTime:             func() time.Time { return s.now },
 		GetHeader:           config.Ledger.GetHeader,
 		GetPermissions:      func() recovery.Permissions { return recovery.Permissions{CanStore: !s.awaitsVersion()} },
 		IsFaulty:            func(peer protocol.ValidatorIndex) bool { return o.isFaulty[peer] },
 		MarkFaulty:          func(peer protocol.ValidatorIndex) { o.isFaulty[peer] = true },
+		ListNonMembers:      s.listNonMembers,
 		IsApplying:          s.isApplying,
 		CountEpochBytes:     func() int { return 0 },
 		OnCertificate:       func(uint64) {},
 		OnPulledCertificate: func(time.Time, protocol.ValidatorIndex, *agreement.Certificate) {},
 		OnBundle:            func(*checkpoint.Bundle, bool) { s.applyObservedBundle() },
 		RequestImage:        func() { s.output.NeedsSnapshot = true },
+	})
+	o.server = catchup.NewServer(catchup.ServerConfig{Members: o.members, Self: self, Actions: &o.actions, Egress: o.egress}, catchup.ServerEnv{
+		GetHeader:             config.Ledger.GetHeader,
+		GetHighestCertificate: o.downloader.GetHighestCertificate,
+		GetCertificateMessage: o.downloader.GetCertificateMessage,
+		ReadCheckpoint:        config.Store.ReadCheckpoint,
+		IsSubscriber:          func(protocol.ValidatorIndex) bool { return false },
 	})
 	if s.observer = o; latest.Certificate == nil {
 		return nil
@@ -54,15 +71,53 @@ func (s *Supervisor) startObserver(latest *membership.Change) error {
 	return err
 }
 
-func (o *observer) handleMessage(now time.Time, from protocol.ValidatorIndex, message []byte) {
-	if int(from) >= len(o.members.Validators) {
-		return
+func (s *Supervisor) stopObserver() {
+	if s.observer != nil {
+		s.observer.egress.RemoveFlows()
+		s.observer = nil
 	}
-	if wire.Kind(message[0]) != wire.KindProgress {
-		o.downloader.HandleMessage(now, from, message)
-	} else if progress, err := recovery.DecodeProgress(message); err == nil {
-		o.downloader.RecordProgress(now, from, progress)
+}
+
+// listNonMembers implements catchup.Env.ListNonMembers.
+func (s *Supervisor) listNonMembers() (indexes []protocol.ValidatorIndex) {
+	for _, peer := range slices.Concat(s.config.Ledger.GetGovernance().ListPeers(), s.config.Membership.GetPrevious().Validators) {
+		if index := s.scope.getIndex(peer.PeerID); int(index) >= len(s.scope.members.Validators) && peer.PeerID != s.config.Self {
+			indexes = append(indexes, index)
+		}
 	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
+}
+
+func (s *Supervisor) handleObserverMessage(from protocol.ValidatorIndex, message []byte) {
+	o := s.observer
+	switch kind := wire.Kind(message[0]); {
+	case kind == wire.KindProgress:
+		if progress, err := recovery.DecodeProgress(message); err == nil && progress.Nonce == o.nonce {
+			if o.downloader.RecordProgress(s.now, from, progress); int(from) < len(o.members.Validators) {
+				o.check.recordReply(from, progress.HighestNumber)
+			}
+		}
+	case kind == wire.KindCertificate, kind == wire.KindBundleNotice, kind == wire.KindBundle:
+		o.downloader.HandleMessage(s.now, from, message)
+	case !s.canObserverServe():
+	case kind == wire.KindProgressRequest:
+		reader := wire.NewReader(message[1:])
+		if nonce := reader.ReadUvarint(); reader.Finish() == nil {
+			o.actions.Send(encodeUncountedProgress(nonce, o.downloader.GetHighestNumber(), s.config.Ledger.GetHeader().Number), from)
+		}
+	case kind == wire.KindCertificateRequest:
+		o.server.HandleCertificateRequest(s.now, from, message)
+	case kind == wire.KindBundleRequest:
+		o.server.HandleBundleRequest(s.now, from, message)
+	}
+}
+
+// canObserverServe is false after a conflict (R16), and for an old key until its handover, because the peers still take that for its seat (R20).
+func (s *Supervisor) canObserverServe() bool {
+	current := s.config.Ledger.GetGovernance().Current
+	isHandingOver := current.Number == s.scope.members.Number && isRetired(&s.config.Config, s.scope.getIndex(s.config.Self))
+	return !s.hasConflict() && !isHandingOver
 }
 
 // hasConflict reports whether R16 forbids any further checkpoint or image.
@@ -73,6 +128,8 @@ func (s *Supervisor) hasConflict() bool {
 func (s *Supervisor) tickObserver() {
 	if !s.hasConflict() {
 		s.observer.downloader.Tick(s.now, false)
+		s.observer.server.Tick(s.now)
+		s.tickCandidate()
 		s.applyObservedBundle()
 	}
 }
@@ -96,7 +153,7 @@ func (s *Supervisor) applyObservedBundle() {
 	o.isApplying = true
 	config := s.config.Config
 	o.actions.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
-		transition, _, err := storeCheckpoint(&config, bundle, nil)
+		transition, bundleBytes, err := storeCheckpoint(&config, bundle, nil)
 		return func(now time.Time) {
 			if err != nil {
 				s.output.Fatal = fmt.Errorf("apply checkpoint %d: %w", bundle.Certificate.Epoch, err)
@@ -106,21 +163,13 @@ func (s *Supervisor) applyObservedBundle() {
 			s.now, o.isApplying, s.config.Certificate = now, false, bundle.Certificate.Encode()
 			s.output.Applied = append(s.output.Applied, transition)
 			s.operations.removeOperations(bundle.Proposal.Operations)
-			if transition.Header.Number+reads.MaxCertificateLag >= o.downloader.GetHighestNumber() {
-				s.declareReady(transition.Header.Number)
-			}
+			o.server.RefillQuotas(bundleBytes)
+			s.declareReady()
 			if !s.isInLatestSeries() || !s.canRunReplica() {
 				s.applyObservedBundle()
 			}
 		}
 	})
-}
-
-func (s *Supervisor) declareReady(appliedNumber uint64) {
-	if candidate := s.config.Ledger.GetGovernance().FindCandidate(s.config.Self); candidate != nil && candidate.ReadySince == 0 {
-		operation := governance.Operation{Kind: governance.KindReady, SeatID: candidate.SeatID, Counter: candidate.AdmittedAt, LastEpoch: appliedNumber + pooledEpochCount}
-		s.AddOperation(operation.SignAndEncode(s.config.Genesis.NetworkID, s.config.SignOperation))
-	}
 }
 
 func (s *Supervisor) describeObserver() Status {
@@ -129,7 +178,7 @@ func (s *Supervisor) describeObserver() Status {
 		State: StateFollowing, IsObserver: true, IsStale: s.config.IsStale, HasLostVotes: s.config.HasLostVotes, Conflict: s.config.Conflict,
 		Checkpoint: s.config.Ledger.GetHeader().Number, HighestCertificate: s.observer.downloader.GetHighestNumber(), Egress: s.config.Egress.GetStatus(),
 	}
-	switch number := s.scope.members.Number; {
+	switch number, candidateWait := s.scope.members.Number, s.describeCandidateWait(); {
 	case s.awaitsVersion():
 		status.Detail = fmt.Sprintf("configuration %d uses wire version %d, and this binary supports %s; run the previous release unless the network has activated one of those",
 			number, s.scope.members.ProtocolVersion, s.config.Versions)
@@ -137,12 +186,16 @@ func (s *Supervisor) describeObserver() Status {
 		status.State = StateSyncing
 		status.Detail = fmt.Sprintf("catching up from checkpoint %d in configuration %d to certificate %d in configuration %d",
 			status.Checkpoint, state.Current.Number, status.HighestCertificate, number)
+	case candidateWait != "":
+		status.State, status.Detail = StateSyncing, candidateWait
 	case state.Pending != nil && state.Current.FindIndex(self) >= 0:
 		status.Detail = fmt.Sprintf("this validator's key has no seat any more; the seat's new key takes over in epoch %d", state.Pending.FirstEpoch)
 	case state.Pending != nil && state.Pending.FindIndex(self) >= 0:
 		status.Detail = fmt.Sprintf("this validator observes, and votes from epoch %d on", state.Pending.FirstEpoch)
 	case state.FindCandidate(self) != nil:
 		status.Detail = "this validator is admitted, and observes until a configuration includes it"
+	case status.Checkpoint < state.Current.FirstEpoch && s.config.Membership.GetPrevious().FindIndex(self) >= 0:
+		status.Detail = fmt.Sprintf("this validator's key is retired; keep it running until configuration %d has formed a checkpoint, because its members can lack checkpoint %d", number, status.Checkpoint)
 	default:
 		status.Detail = fmt.Sprintf("this validator's key has no seat in configuration %d", number)
 	}

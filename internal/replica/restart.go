@@ -63,7 +63,7 @@ func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []
 		return
 	}
 	if int(from) >= len(r.peers) { // An observer can be an old key, whose stale test must not count this reply.
-		r.output.Send(recovery.Progress{Nonce: nonce, HighestNumber: r.downloader.GetHighestNumber(), AppliedNumber: r.header.Number, Disk: recovery.DiskStale}.Encode(), from)
+		r.output.Send(encodeUncountedProgress(nonce, r.downloader.GetHighestNumber(), r.header.Number), from)
 		return
 	}
 	r.output.Send(r.recovery.BuildProgress(from, nonce).Encode(), from)
@@ -76,6 +76,12 @@ func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []
 }
 
 func (r *Replica) handleProgress(now time.Time, from protocol.ValidatorIndex, message []byte) {
+	if int(from) >= len(r.peers) { // R13: only members count.
+		if progress, err := recovery.DecodeProgress(message); err == nil {
+			r.downloader.RecordProgress(now, from, progress)
+		}
+		return
+	}
 	progress, isValid := r.recovery.HandleProgress(from, message)
 	if !isValid {
 		return

@@ -97,7 +97,8 @@ func (s *Supervisor) selectRoles() error {
 	history, number := s.config.Membership, s.config.Ledger.GetGovernance().Current.Number
 	latest, isStart := history.GetLatest(), s.scope == nil
 	if isStart || s.scope.members != latest {
-		s.scope, s.observer = s.buildScope(latest.Number), nil
+		s.scope = s.buildScope(latest.Number)
+		s.stopObserver()
 	}
 	if err := s.checkVersion(latest); err != nil {
 		return err
@@ -137,12 +138,13 @@ func (s *Supervisor) buildScope(number uint64) *scope {
 func (s *Supervisor) startMember(scope *scope, isContinuing bool) error {
 	config, host := scope.importConfig(s.config.Config), &s.config
 	config.Keyring, config.Timing, config.IsContinuing = host.GetKeyring(host.Ledger.GetGovernance().Current), host.GetTiming(scope.members), isContinuing
-	config.Egress, config.getKeyring = host.Egress.Share(), host.GetKeyring
+	config.Egress, config.getKeyring, config.listNonMembers = host.Egress.Share(), host.GetKeyring, s.listNonMembers
 	created, err := New(s.now, config)
 	if err != nil {
 		return err
 	}
-	s.member, s.observer = &member{Machine: created, replica: created, scope: scope}, nil
+	s.member = &member{Machine: created, replica: created, scope: scope}
+	s.stopObserver()
 	if host.WrapReplica != nil {
 		s.member.Machine = host.WrapReplica(config, created)
 	}
@@ -185,7 +187,7 @@ func (s *Supervisor) HandleMessage(now time.Time, from membership.PeerID, messag
 	case s.observer == nil || s.member != nil && (kind.IsCheckpoint() || kind == wire.KindShard):
 		s.member.HandleMessage(now, s.member.scope.getIndex(from), message)
 	default:
-		s.observer.handleMessage(now, s.scope.getIndex(from), message)
+		s.handleObserverMessage(s.scope.getIndex(from), message)
 	}
 }
 

@@ -37,7 +37,7 @@ var ErrNoImage = errors.New("no peer offers a certified image above the stored c
 type ClientConfig struct {
 	Store   *storage.Store
 	Genesis *genesis.Genesis
-	// Membership has the keys that certify images. The members of its latest configuration are asked.
+	// Membership has the keys that certify images. The members of its latest configuration are asked first.
 	Membership *membership.History
 	Self       membership.PeerID
 	// Send must not block.
@@ -67,6 +67,8 @@ type Client struct {
 	isBanned []bool
 	// owesOffer marks the peers whose offer is outstanding. On a slow link it arrives in a later round.
 	owesOffer []bool
+	// asksRetiredPeers is set after a round without an image, because a retired validator can have the only surviving disk.
+	asksRetiredPeers bool
 }
 
 // target is a verified image.
@@ -110,6 +112,7 @@ func (c *Client) Run(ctx context.Context) error {
 		if selected == nil {
 			// A restore from an archive of format version 2 gives an image between the intervals. A faulty peer
 			// can offer one too, so it gets a single attempt, and only if there is no other image.
+			c.asksRetiredPeers = true
 			if emptyRoundCount++; emptyRoundCount == maxEmptyRounds {
 				selected = c.selectOffer(offers)
 			}
@@ -137,7 +140,12 @@ func (c *Client) banPeer(peer protocol.ValidatorIndex, cause error) {
 
 // shufflePeers returns the other validators that are not banned, in random order.
 func (c *Client) shufflePeers() (peers []protocol.ValidatorIndex) {
-	validators := c.config.Membership.GetLatest().Validators
+	latest := c.config.Membership.GetLatest()
+	validators := latest.Validators
+	if c.asksRetiredPeers {
+		isMember := func(validator membership.Validator) bool { return latest.FindIndex(validator.PeerID) >= 0 }
+		validators = append(slices.DeleteFunc(slices.Clone(c.config.Membership.GetPrevious().Validators), isMember), validators...)
+	}
 	for _, index := range rand.Perm(len(validators)) {
 		if peer := validators[index].PeerID; peer != c.config.Self && !c.isBanned[peer] {
 			peers = append(peers, peer)
@@ -187,7 +195,9 @@ func (c *Client) selectOffer(offers []received) *target {
 	slices.Reverse(newest)
 	for _, offer := range slices.Concat(offers[len(offers)/3:], newest) {
 		selected, err := c.verifyOffer(offer.message)
-		if err != nil {
+		if errors.Is(err, imagefile.ErrUnknownConfiguration) { // The validator fetches no change during a state sync.
+			continue
+		} else if err != nil {
 			c.banPeer(offer.from, err)
 			continue
 		}

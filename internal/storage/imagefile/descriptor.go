@@ -1,6 +1,7 @@
 package imagefile
 
 import (
+	"errors"
 	"fmt"
 
 	"voltra.dev/voltra/internal/agreement"
@@ -41,10 +42,13 @@ func (d *Descriptor) VerifyCertificates(history *membership.History, header *led
 	return VerifyRoot(history, d.Certificate, header.Number, header.PreviousRoot)
 }
 
-// VerifyHeader checks that certificate certifies header. It fails if history lacks the header's configuration (R20).
+// ErrUnknownConfiguration reports a header that can be valid, but follows a change that the verifier lacks.
+var ErrUnknownConfiguration = errors.New("unknown configuration")
+
+// VerifyHeader checks that certificate certifies header. It returns ErrUnknownConfiguration if history lacks the header's configuration (R20).
 func VerifyHeader(history *membership.History, header *ledger.Header, certificate []byte) error {
 	if members := history.GetConfiguration(header.Number + 1); header.ConfigurationRoot != members.Hash {
-		return fmt.Errorf("header %d has the configuration %x, but the known changes end with configuration %d", header.Number, header.ConfigurationRoot, members.Number)
+		return fmt.Errorf("header %d has the %w %x: the known changes end with configuration %d", header.Number, ErrUnknownConfiguration, header.ConfigurationRoot, members.Number)
 	}
 	return VerifyRoot(history, certificate, header.Number+1, header.ComputeRoot())
 }
