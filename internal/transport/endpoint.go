@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,6 +55,12 @@ func (t *Transport) inheritState(previous *Transport) {
 	t.counters.sessionCount.Store(0)
 	for index := range min(len(t.peers), len(previous.peers)) {
 		remote, earlier := &t.peers[index], &previous.peers[index]
+		if t.config.Peers[index].PublicKey == previous.config.Peers[index].PublicKey {
+			for slot := range remote.alternates {
+				remote.alternates[slot].Store(earlier.alternates[slot].Load())
+			}
+			remote.address.Store(earlier.findUsedAlternate())
+		}
 		if t.config.Peers[index] != previous.config.Peers[index] || earlier.current.Load() == nil {
 			continue
 		}
@@ -79,6 +86,11 @@ func (t *Transport) countPeers() (count int) {
 
 // Send is Transport.Send.
 func (e *Endpoint) Send(messages []protocol.Message) { e.current.Load().Send(messages) }
+
+// SuggestAddress is Transport.SuggestAddress.
+func (e *Endpoint) SuggestAddress(ctx context.Context, index protocol.ValidatorIndex, address string) error {
+	return e.current.Load().SuggestAddress(ctx, index, address)
+}
 
 // Receive is Transport.Receive. The channel never changes.
 func (e *Endpoint) Receive() <-chan []Received { return e.current.Load().Receive() }

@@ -52,8 +52,8 @@ type handshakeProgress struct {
 }
 
 // handshaker opens the datagram sessions. The side without a session is responsible for opening one and
-// retries forever, so nobody needs keepalives to detect a restart. Responses go to the peer's configured
-// address, never to a packet's source, so a second process with the same key cannot take over a session.
+// retries forever, so nobody needs keepalives to detect a restart. Responses go to the peer's known
+// addresses (addresses.go), which include a packet's source only while no other answers.
 type handshaker struct {
 	*Transport
 	events         chan handshakeEvent
@@ -68,7 +68,9 @@ func newHandshaker(t *Transport) *handshaker {
 		lookupRequests: make(chan *peer, len(t.peers)), progress: make([]handshakeProgress, len(t.peers))}
 	for index, remote := range t.config.Peers {
 		if address, err := netip.ParseAddrPort(remote.Address); err == nil {
-			t.peers[index].address.Store(t.socket.encodeAddress(address))
+			record := t.socket.encodeAddress(address)
+			t.peers[index].records.Store(&[]*socketAddress{record})
+			t.peers[index].address.CompareAndSwap(nil, record) // An inherited alternate stays in use.
 		} else {
 			h.progress[index].hasHostName = true
 		}
@@ -123,7 +125,7 @@ func (h *handshaker) scanPeers(now time.Duration) (nextTime time.Duration) {
 		budget, retryInterval := &eagerBudget, progress.retryInterval
 		if remote.isHandshakeRequested.Load() {
 			budget, retryInterval = &requestedBudget, min(retryInterval, maxRequestedRetryInterval)
-		} else if remote.isUnused || remote.current.Load() != nil {
+		} else if remote.isUnused || remote.current.Load() != nil && !remote.isSessionDoubted.Load() {
 			progress.own, progress.retryInterval = nil, 0
 			continue
 		}
@@ -231,33 +233,41 @@ func (h *handshaker) startLookup(now time.Duration, remote *peer, progress *hand
 	})
 }
 
-// resolveAddress keeps the address in use while the name has it. Otherwise it prefers IPv4, as net.Listen does.
+// resolveAddress keeps the address in use while the name has it, or it is an alternate.
 func (h *handshaker) resolveAddress(remote *peer) error {
-	lookup, cancel := context.WithTimeout(h.lifetime, lookupTimeout)
-	defer cancel()
-	host, service, err := net.SplitHostPort(h.config.Peers[remote.index].Address)
-	if err != nil {
+	records, err := h.lookUpRecords(h.lifetime, h.config.Peers[remote.index].Address)
+	if len(records) == 0 {
 		return err
+	}
+	remote.records.Store(new(records[:min(len(records), maxRecordCount)]))
+	if used := remote.address.Load(); used == nil || !containsAddress(records, used) && remote.findUsedAlternate() == nil {
+		remote.address.Store(records[0])
+	}
+	return nil
+}
+
+// lookUpRecords prefers IPv4, as net.Listen does.
+func (t *Transport) lookUpRecords(ctx context.Context, hostPort string) (records []*socketAddress, err error) {
+	lookup, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	host, service, err := net.SplitHostPort(hostPort)
+	if err != nil {
+		return nil, err
 	}
 	port, err := net.DefaultResolver.LookupPort(lookup, "udp", service)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	addresses, err := net.DefaultResolver.LookupNetIP(lookup, "ip", host)
-	if err != nil || len(addresses) == 0 {
-		return err
+	if err != nil {
+		return nil, err
 	}
 	slices.SortStableFunc(addresses, func(first, second netip.Addr) int { return first.Unmap().BitLen() - second.Unmap().BitLen() })
-	var records []*socketAddress
 	for _, address := range addresses {
-		records = append(records, h.socket.encodeAddress(netip.AddrPortFrom(address, uint16(port))))
+		records = append(records, t.socket.encodeAddress(netip.AddrPortFrom(address, uint16(port))))
 	}
 	if len(records) > maxRecordCount {
 		rand.Shuffle(len(records)-1, func(first, second int) { records[first+1], records[second+1] = records[second+1], records[first+1] })
 	}
-	remote.records.Store(new(records[:min(len(records), maxRecordCount)]))
-	if used := remote.address.Load(); used == nil || !slices.ContainsFunc(records, func(record *socketAddress) bool { return *record == *used }) {
-		remote.address.Store(records[0])
-	}
-	return nil
+	return records, nil
 }

@@ -16,6 +16,8 @@ type PathReport struct {
 	DatagramBytes int
 	// IsAnswering means that there is a session, and that the last check of the path was acknowledged.
 	IsAnswering bool
+	// AlternateAddress is the address at which the peer answers, or empty if that is a configured one.
+	AlternateAddress string
 	// IsLosingLargeDatagrams means that probes of DatagramBytes fail while smaller ones pass. The size is about to fall.
 	IsLosingLargeDatagrams bool
 	// HasStreamFailure means that the last attempt to open a TCP stream failed, within the last minute.
@@ -81,6 +83,9 @@ func (t *Transport) GetReport() Report {
 		remote, path := &t.peers[index], &report.Paths[index]
 		if remote.current.Load() != nil {
 			path.DatagramBytes, path.IsAnswering = t.getDatagramBytes(remote), remote.isAnswering()
+		}
+		if alternate := remote.findUsedAlternate(); alternate != nil && path.IsAnswering {
+			path.AlternateAddress = alternate.String()
 		}
 		path.IsLosingLargeDatagrams = remote.isLosingLargeDatagrams.Load()
 		path.HasStreamFailure = now < time.Duration(remote.streamFailureEnd.Load())

@@ -28,6 +28,8 @@ const (
 type pathEvent struct {
 	remote *peer
 	frame  pathFrame
+	// hasOtherSource means that an initiation of remote has come from an unknown address.
+	hasOtherSource bool
 }
 
 // pathState is the prober's state for one peer. Times are uptimes.
@@ -112,24 +114,34 @@ func (p *prober) handleEvent(now time.Duration, event pathEvent) {
 	remote, path, received := event.remote, &p.paths[event.remote.index], event.frame
 	if received.frameType != frameAcknowledgment {
 		// A smaller probe means that the peer has trouble on the reverse path, or gets no acknowledgments.
-		isSuspect := !path.hasAnswered || remote.isUnanswered.Load() || (received.frameType == frameProbe && received.sizeBytes < p.getDatagramBytes(remote))
+		isSuspect := !path.hasAnswered || event.hasOtherSource || remote.isUnanswered.Load() || (received.frameType == frameProbe && received.sizeBytes < p.getDatagramBytes(remote))
 		if isSuspect && now >= path.nextHintTime && p.startCheck(now, remote) {
 			path.nextHintTime = now + minHintInterval
 		}
 		return
 	}
-	if p.active[remote.index] == nil || received.searchID != path.searchID || int(received.addressIndex) >= len(path.addresses) {
+	if received.searchID != path.searchID || int(received.addressIndex) >= len(path.addresses) {
 		return
 	}
-	if received.addressIndex > 0 {
-		if path.search.passedBytes == 0 {
-			remote.address.Store(path.addresses[received.addressIndex])
-			p.startSearch(now, remote, p.config.MaxDatagramBytes)
+	switch address, isActive := path.addresses[received.addressIndex], p.active[remote.index] != nil; {
+	case received.addressIndex > 0 && (isActive && path.search.passedBytes == 0 || path.prefersAddress(remote, address)):
+		if remote.address.Store(address); !remote.isConfigured(address) {
+			p.config.Logger.Info("a peer answers only at another address than the configured one", "peer", remote.index,
+				"address", address.String(), "configured_address", p.config.Peers[remote.index].Address)
 		}
-		return
+		p.startSearch(now, remote, p.config.MaxDatagramBytes)
+	case received.addressIndex == 0 && isActive:
+		if remote.isConfigured(address) {
+			remote.clearAlternates()
+		}
+		path.search.recordAcknowledgment(received.sizeBytes)
+		p.applySearch(now, remote)
 	}
-	path.search.recordAcknowledgment(received.sizeBytes)
-	p.applySearch(now, remote)
+}
+
+// prefersAddress reports whether address is a configured one, and the one in use is not.
+func (s *pathState) prefersAddress(remote *peer, address *socketAddress) bool {
+	return remote.isConfigured(address) && !remote.isConfigured(s.addresses[0])
 }
 
 // startCheck reports false if remote has no session or is being checked.
@@ -162,7 +174,7 @@ func (p *prober) advanceSearch(now time.Duration, remote *peer) {
 			for _, probe.sizeBytes = range sizes {
 				p.sender.enqueuePathFrame(remote.index, address, probe)
 			}
-		} else if len(sizes) > 0 && path.search.passedBytes == 0 && path.search.silentCount >= 2 {
+		} else if len(sizes) > 0 && (path.search.passedBytes == 0 && path.search.silentCount >= 2 || path.prefersAddress(remote, address)) {
 			probe.sizeBytes = minDatagramBytes
 			p.sender.enqueuePathFrame(remote.index, address, probe)
 		}
@@ -187,8 +199,9 @@ func (p *prober) applySearch(now time.Duration, remote *peer) {
 			p.extraCheckCount += checksPerDegradation
 		}
 	}
-	if isUnanswered {
+	if remote.isSessionDoubted.Store(isUnanswered); isUnanswered {
 		p.handshaker.requestLookup(remote)
+		signalChannel(p.handshaker.wake)
 		return
 	}
 	path.hasAnswered = true

@@ -37,7 +37,7 @@ func (f *probeFixture) answerProbes() {
 		f.sender.submitted.control = f.sender.submitted.control[1:]
 		if f.probeCount++; f.isPassed(probe) {
 			probe.frame.frameType = frameAcknowledgment
-			f.prober.handleEvent(f.now, pathEvent{&f.peers[probe.to], probe.frame})
+			f.prober.handleEvent(f.now, pathEvent{remote: &f.peers[probe.to], frame: probe.frame})
 		}
 	}
 }

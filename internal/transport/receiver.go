@@ -36,6 +36,7 @@ type receiver struct {
 	now          time.Duration
 	occupancy    float64
 	arrivalNanos int64 // of the first datagram of batch
+	packetIndex  int   // of the current packet in the last read
 	batch        []Received
 	statusSlab   []byte // statuses are never retained, so many share one allocation
 }
@@ -100,7 +101,8 @@ func (r *receiver) deliverBatch() {
 
 func (r *receiver) handlePackets(packets [][]byte) {
 	r.prefetchSenders(packets)
-	for _, packet := range packets {
+	for index, packet := range packets {
+		r.packetIndex = index
 		r.handlePacket(packet)
 	}
 }
@@ -142,8 +144,9 @@ func (r *receiver) handleHandshakePacket(packet []byte) (isValid bool) {
 		r.counters.rateLimitDropCount.Add(1)
 		return true
 	}
-	if isFresh && packet[0] == packetInitiation {
-		state.highestTimestamp = getTimestamp(packet)
+	if packet[0] == packetInitiation {
+		state.highestTimestamp = max(state.highestTimestamp, getTimestamp(packet))
+		r.recordSource(remote, r.socket.getSource(r.packetIndex))
 	}
 	select {
 	case r.handshaker.events <- handshakeEvent{remote: remote, packet: bytes.Clone(packet), isFresh: isFresh}:
@@ -207,7 +210,7 @@ func (r *receiver) handlePathFrame(remote *peer, frames []byte) (isValid bool) {
 	for _, address := range replyAddresses {
 		r.sender.enqueuePathFrame(remote.index, address, acknowledgment)
 	}
-	r.prober.offerEvent(pathEvent{remote, received})
+	r.prober.offerEvent(pathEvent{remote: remote, frame: received})
 	return true
 }
 

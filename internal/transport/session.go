@@ -109,8 +109,9 @@ type peer struct {
 	index    protocol.ValidatorIndex
 	isUnused bool
 	address  atomic.Pointer[socketAddress] // nil until the host name is resolved
-	// records holds the addresses of the host name. It is nil for a peer with an IP address.
+	// records holds the configured IP address, or those of the host name.
 	records          atomic.Pointer[[]*socketAddress]
+	alternates       [alternateCount]atomic.Pointer[socketAddress]
 	streamFailureEnd atomic.Int64 // an uptime
 
 	macKeyOnce sync.Once
@@ -120,6 +121,9 @@ type peer struct {
 
 	// isHandshakeRequested asks the handshaker for a session ahead of its eager schedule.
 	isHandshakeRequested atomic.Bool
+	// isSessionDoubted is set from an unanswered check until an answered one or a new session. The peer can have restarted
+	// without the alternate at which it reached this validator, and learns that only from an initiation.
+	isSessionDoubted atomic.Bool
 	// initiationID is the session ID of the last own initiation, or 0 once it is answered.
 	initiationID atomic.Uint32
 
@@ -136,23 +140,6 @@ type peer struct {
 	// it decrypts a packet, which a replayed initiation cannot achieve. Slot 0 is for initiations with a
 	// new highest timestamp. Slot 1 is for the others: replays, or a peer whose clock was set back.
 	unconfirmed [2]atomic.Pointer[session]
-}
-
-// listAddresses returns all addresses of the peer, the one in use first.
-func (p *peer) listAddresses() []*socketAddress {
-	used := p.address.Load()
-	if used == nil {
-		return nil
-	}
-	addresses := []*socketAddress{used}
-	if records := p.records.Load(); records != nil {
-		for _, record := range *records {
-			if *record != *used {
-				addresses = append(addresses, record)
-			}
-		}
-	}
-	return addresses
 }
 
 func (p *peer) findSession(id uint32) (found *session, isConfirmed bool) {
@@ -178,6 +165,7 @@ func (t *Transport) promoteSession(remote *peer, confirmed *session) {
 	}
 	remote.promotionMutex.Unlock()
 	remote.isHandshakeRequested.Store(false)
+	remote.isSessionDoubted.Store(false)
 	t.counters.handshakeCount.Add(1)
 	t.sender.enqueueControl(remote.index, nil)
 	t.prober.offerEvent(pathEvent{remote: remote})

@@ -43,6 +43,7 @@ type datagramSocket struct {
 	readStorage []byte // an anonymous mapping: only the pages that datagrams touch become resident
 	readHeaders [readBatchSize]multiMessageHeader
 	readVectors [readBatchSize]unix.Iovec
+	readSources [readBatchSize][unix.SizeofSockaddrInet6]byte
 	packets     [readBatchSize][]byte
 	// arrival is the control message of the first packet of a read.
 	arrival struct {
@@ -96,6 +97,7 @@ func listenDatagrams(address string) (*datagramSocket, error) {
 		s.readVectors[index].SetLen(readBufferBytes)
 		s.readHeaders[index].header.Iov = &s.readVectors[index]
 		s.readHeaders[index].header.SetIovlen(1)
+		s.readHeaders[index].header.Name, s.readHeaders[index].header.Namelen = &s.readSources[index][0], unix.SizeofSockaddrInet6
 	}
 	return s, nil
 }
@@ -150,6 +152,16 @@ func (s *datagramSocket) readBatch(shouldBlock bool) ([][]byte, error) {
 		s.packets[index] = s.readStorage[index*readBufferBytes:][:s.readHeaders[index].size]
 	}
 	return s.packets[:count], nil
+}
+
+// getSource returns the sender of the packet at index of the last read.
+func (s *datagramSocket) getSource(index int) netip.AddrPort {
+	source := &s.readSources[index]
+	ip := netip.AddrFrom4([4]byte(source[4:]))
+	if s.isIPv6 {
+		ip = netip.AddrFrom16([16]byte(source[8:]))
+	}
+	return netip.AddrPortFrom(ip, binary.BigEndian.Uint16(source[2:]))
 }
 
 // getArrivalNanos returns the Unix time at which the kernel received the first packet of the last read, or 0.

@@ -18,6 +18,7 @@ type datagramSocket struct {
 	connection  *net.UDPConn
 	readStorage [readBufferBytes]byte
 	packets     [1][]byte
+	source      netip.AddrPort
 
 	receiveBufferBytes, sendBufferBytes int
 }
@@ -45,13 +46,16 @@ func (s *datagramSocket) encodeAddress(address netip.AddrPort) *socketAddress {
 
 // readBatch always blocks, and returns one packet, which is valid until the next call.
 func (s *datagramSocket) readBatch(bool) ([][]byte, error) {
-	size, err := s.connection.Read(s.readStorage[:])
+	size, source, err := s.connection.ReadFromUDPAddrPort(s.readStorage[:])
 	if err != nil {
 		return nil, err
 	}
-	s.packets[0] = s.readStorage[:size]
+	s.packets[0], s.source = s.readStorage[:size], source
 	return s.packets[:], nil
 }
+
+// getSource returns the sender of the last packet.
+func (s *datagramSocket) getSource(int) netip.AddrPort { return s.source }
 
 // getArrivalNanos returns 0, because the time is unknown.
 func (s *datagramSocket) getArrivalNanos() int64 { return 0 }

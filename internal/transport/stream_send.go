@@ -179,12 +179,10 @@ type streamWriter struct {
 	record     []byte
 }
 
-// chooseDialAddress prefers the record that answers probes. After a failure, the dialer tries all records in turn.
+// chooseDialAddress prefers the address that answers probes. After a failure of a record, the dialer tries all records in turn.
 func (s *streams) chooseDialAddress(remote *peer) string {
-	if remote.records.Load() != nil && remote.streamFailureEnd.Load() == 0 {
-		if used := remote.address.Load(); used != nil {
-			return used.String()
-		}
+	if used := remote.address.Load(); used != nil && (remote.streamFailureEnd.Load() == 0 || !remote.isConfigured(used)) {
+		return used.String()
 	}
 	return s.config.Peers[remote.index].Address
 }

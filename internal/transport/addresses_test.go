@@ -1,0 +1,76 @@
+package transport
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/wire"
+)
+
+func waitForAlternate(t *testing.T, from, to *Transport, expectedAddress string) {
+	t.Helper()
+	waitUntil(t, "the peer answers at the expected address", func() bool {
+		path := from.GetReport().Paths[to.config.Self]
+		return path.IsAnswering && path.AlternateAddress == expectedAddress
+	})
+}
+
+// KB1412.
+func TestReplacementIsReachedUntilTheConfiguredAddressAnswers(t *testing.T) {
+	configs := createConfigs(t, 2)
+	survivor, lost := startPair(t, configs)
+	closeTransport(t, lost)
+	moved := configs[1]
+	moved.ListenAddress = reserveAddress(t)
+	replacement := startTransport(t, moved)
+	waitForAlternate(t, survivor, replacement, moved.ListenAddress)
+	exchangeMessages(t, survivor, replacement)
+	streamed := createPayload(wire.KindBundle, 1<<20)
+	sendPayloads(survivor, 1, streamed)
+	require.Equal(t, streamed, receiveMessages(t, replacement, 1)[0].Payload)
+
+	closeTransport(t, survivor)
+	survivor = startTransport(t, configs[0])
+	waitForAlternate(t, survivor, replacement, moved.ListenAddress)
+
+	closeTransport(t, replacement)
+	returned := startTransport(t, configs[1])
+	waitForAlternate(t, survivor, returned, "")
+	exchangeMessages(t, survivor, returned)
+	waitUntil(t, "the alternate is dropped", func() bool { return len(survivor.peers[1].listAlternates()) == 0 })
+}
+
+func TestHintConnectsTwoMovedPeersAcrossAChangeOfPeers(t *testing.T) {
+	configs := createConfigs(t, 3)
+	peers := configs[0].Peers
+	configs[0].Peers, configs[0].ListenAddress, configs[1].ListenAddress = peers[:2], reserveAddress(t), reserveAddress(t)
+	endpoint, err := ListenEndpoint(configs[0])
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, endpoint.Close()) })
+	other := startTransport(t, configs[1])
+	require.NoError(t, endpoint.SuggestAddress(t.Context(), 1, configs[1].ListenAddress))
+	waitForAlternate(t, endpoint.current.Load(), other, configs[1].ListenAddress)
+
+	peers = slices.Clone(peers)
+	peers[1].Address = reserveAddress(t) // A replay of the ledger passes earlier addresses.
+	require.NoError(t, endpoint.SetPeers(peers, 0))
+	exchangeMessages(t, endpoint.current.Load(), other)
+}
+
+// KB1402: the hint is a relay, so it works, but its owner could drop any packet.
+func TestHintYieldsToAConfiguredAddressThatAnswers(t *testing.T) {
+	configs := createConfigs(t, 2)
+	first, relayAddress := startTransport(t, configs[0]), startRelay(t, configs[0].Peers[1].Address, DefaultDatagramBytes)
+	require.NoError(t, first.SuggestAddress(t.Context(), 1, relayAddress))
+	remote := &first.peers[1]
+	remote.address.Store(remote.alternates[alternateHint].Load())
+	second := startTransport(t, configs[1])
+	waitUntil(t, "the hint is dropped", func() bool { return len(remote.listAlternates()) == 0 })
+	require.Equal(t, configs[0].Peers[1].Address, remote.address.Load().String())
+
+	require.NoError(t, first.SuggestAddress(t.Context(), 1, relayAddress))
+	require.Empty(t, remote.listAlternates())
+	exchangeMessages(t, first, second)
+}
