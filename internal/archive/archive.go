@@ -61,6 +61,8 @@ var (
 type Options struct {
 	// Membership defaults to that of the genesis. The archive keeps a copy of its changes.
 	Membership *membership.History
+	// SaveChange, if not nil, makes a change durable that Open adds to Membership from that copy.
+	SaveChange func(*membership.Change) error
 	Directory  string
 	Genesis    *genesis.Genesis
 	Accounts   *ledger.GenesisAccounts
@@ -171,6 +173,9 @@ func (a *Archive) openDirectory() error {
 	opened, err := a.readView()
 	if err == nil && !a.isReadOnly.Load() {
 		err = a.writeIdentity()
+	}
+	if err == nil {
+		err = a.importChanges(opened.getNewestSpan().last)
 	}
 	if err == nil {
 		err = a.openIndex()

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/ledger"
-	"voltra.dev/voltra/internal/storage/changefile"
 	"voltra.dev/voltra/internal/storage/imagefile"
 )
 
@@ -128,6 +127,7 @@ func (a *Archive) startSpan(source Source, minNumber uint64) (isStarted bool, er
 			a.options.Logger.Warn("the archive cannot start from an image", "checkpoint", number, "error", err)
 			continue
 		}
+		a.saveChanges()
 		if err := a.writeFirstSnapshot(state, descriptor); err != nil {
 			return false, err
 		}
@@ -139,10 +139,7 @@ func (a *Archive) startSpan(source Source, minNumber uint64) (isStarted bool, er
 
 // applyCheckpoint applies verified to the state that precedes it, and archives it.
 func (a *Archive) applyCheckpoint(state *ledger.State, verified *verifiedCheckpoint) error {
-	// A restore needs the changes, also if every data directory is lost. After a failure, the next checkpoint tries again.
-	if number := a.membership.GetLatest().Number; number != a.savedConfiguration.Load() && changefile.SaveHistory(a.options.Directory, a.membership) == nil {
-		a.savedConfiguration.Store(number)
-	}
+	a.saveChanges()
 	if a.isImageNumber(state.GetHeader().Number) {
 		if err := a.writeExtraChunks(state); err != nil {
 			return err

@@ -7,8 +7,34 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/storage/changefile"
 	"voltra.dev/voltra/internal/storage/storagetest"
 )
+
+// KB1411: no validator could pass the boundary of a change whose checkpoints were lost.
+func TestArchiveSuppliesOnlyTheChangesWhoseBoundaryItHolds(t *testing.T) {
+	chain := storagetest.NewChain(t, storagetest.Options{ValidatorCount: 6, WalletCount: 40, PaymentCount: 4}, 2)
+	chain.RemoveValidator(t)
+	boundary, files, directory := chain.Membership.GetLatest().FirstEpoch-1, vfs.NewMem(), t.TempDir()
+	for _, test := range []struct{ lastNumber, expectedConfiguration uint64 }{{1, 0}, {boundary - 1, 0}, {boundary, 1}} {
+		following := openArchive(t, chain, files, directory)
+		following.archiveThrough(t, test.lastNumber)
+		following.close()
+
+		history, savedCount := membership.NewHistory(chain.Genesis), 0
+		saveChange := func(*membership.Change) error { savedCount++; return nil }
+		restoring := New(Options{Directory: directory, Genesis: chain.Genesis, Membership: history, SaveChange: saveChange, Accounts: chain.Accounts, FS: files})
+		require.NoError(t, restoring.Open())
+		require.NoError(t, restoring.Close())
+		require.Equal(t, test.expectedConfiguration, history.GetLatest().Number, "checkpoint %d", test.lastNumber)
+		require.EqualValues(t, test.expectedConfiguration, savedCount)
+
+		stored := membership.NewHistory(chain.Genesis)
+		require.NoError(t, changefile.ExtendHistory(stored, directory, saveChange))
+		require.Equal(t, test.expectedConfiguration, stored.GetLatest().Number, "the restored network can certify another change with that number")
+	}
+}
 
 func TestExtractsAndRestoresCrossABoundary(t *testing.T) {
 	const imageNumber, lastNumber = 16, 18

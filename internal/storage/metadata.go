@@ -56,12 +56,17 @@ type metadata struct {
 	storedNumber uint64
 	// walEnd is a position up to which the write-ahead log is durable.
 	walEnd wal.Position
-	// formattedKey is the public key that was passed to Format.
+	// formattedKey is the public key that was passed to Format, or to the last Open.
 	formattedKey [32]byte
 }
 
 // isFormatted reports whether Format wrote m, and no Open has bound it to a network since.
 func (m metadata) isFormatted() bool { return m.network == payment.NetworkID{} }
+
+// hasKey reports whether the directory belongs to publicKey. A key that is admitted again has a new peer ID, whereas self stays.
+func (m metadata) hasKey(publicKey [32]byte) bool {
+	return m.formattedKey == publicKey && publicKey != [32]byte{}
+}
 
 // listVersion2Fields returns the fields that follow those of version 1.
 func (m *metadata) listVersion2Fields() []*uint64 {

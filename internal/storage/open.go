@@ -113,12 +113,13 @@ func (o *opener) checkIdentity() error {
 		if found.formattedKey != o.options.PublicKey { // R13: this key can have voted
 			o.metadataError = fmt.Errorf("%w: it was formatted for the public key %x", errNotFormatted, found.formattedKey)
 		}
-	case found.network != expected.network || found.self != expected.self:
+	case found.network != expected.network || found.self != expected.self && !found.hasKey(o.options.PublicKey):
 		return fmt.Errorf("%w: it was written by validator %d of network %x, and this is validator %d of network %x",
 			ErrWrongIdentity, found.self, found.network[:], expected.self, expected.network[:])
 	default:
 		o.metadata = found
 	}
+	o.metadata.formattedKey = o.options.PublicKey
 	switch {
 	case o.metadataError != nil || o.metadata.version >= 4:
 		return nil
