@@ -127,3 +127,16 @@ func TestEtcdWithTLSAndPassword(t *testing.T) {
 		waitForDiagnosisCode(t, configuration.API.GetLocalURL(), "healthy")
 	})
 }
+
+// KB1417: the newcomer's first start needs the register, and only that start learns of its admission.
+func TestNewcomerCreatesItsRegisterBeforeItsFirstStart(t *testing.T) {
+	t.Parallel()
+	cluster, files := startEtcd(t, 1, "http", http.DefaultClient), initializeNode(t)
+	saveTestGenesis(t, files.GenesisPath, 1, initializeNode(t).Descriptor)
+	editConfigFile(t, files.ConfigPath, func(edited *config.Config) {
+		edited.Fencing = config.Fencing{Endpoints: cluster.endpoints, KeyPrefix: "/test/"}
+	})
+	runNodeCommand(t, files.ConfigPath, "register init", "wrong genesis or key")
+	editConfigFile(t, files.ConfigPath, func(edited *config.Config) { edited.Transport.JoinURLs = []string{edited.API.GetLocalURL()} })
+	runNodeCommand(t, files.ConfigPath, "register init", "")
+}

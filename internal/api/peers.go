@@ -31,7 +31,7 @@ type Peer struct {
 	Address   string            `json:"address" doc:"Empty for the address in the genesis file"`
 }
 
-// PeerList holds no proof. A validator takes only addresses and its own peer ID from it.
+// PeerList holds no proof. A validator takes only hints from it: addresses, and its own peer ID.
 type PeerList struct {
 	Checkpoint    uint64 `json:"checkpoint" doc:"A checkpoint that has these peers"`
 	Configuration uint64 `json:"configuration" doc:"The number of the latest configuration"`

@@ -202,10 +202,11 @@ func (d *Devnet) Stop() error {
 	return errors.Join(failures...)
 }
 
-// WaitUntilVoting waits until the given validators, or all of the genesis if none is given, vote and answer
+// WaitUntilVoting waits until the given validators, or if none is given all of the genesis that still have a seat, vote and answer
 // terminals. It fails if one of them exits.
 func (d *Devnet) WaitUntilVoting(ctx context.Context, indexes ...int) error {
-	if len(indexes) == 0 {
+	needsSeat := len(indexes) > 0
+	if !needsSeat {
 		indexes = listIndexes(len(d.Genesis.Validators))
 	}
 	httpClient := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{}}
@@ -214,7 +215,7 @@ func (d *Devnet) WaitUntilVoting(ctx context.Context, indexes ...int) error {
 	nextProgress := time.Now().Add(progressInterval)
 	for position := 0; position < len(indexes); {
 		index := indexes[position]
-		probeError := probeVoting(ctx, httpClient, urls[index])
+		probeError := probeVoting(ctx, httpClient, urls[index], needsSeat)
 		if probeError == nil {
 			position++
 			continue
@@ -237,9 +238,9 @@ func (d *Devnet) WaitUntilVoting(ctx context.Context, indexes ...int) error {
 	return nil
 }
 
-func probeVoting(ctx context.Context, httpClient *http.Client, apiURL string) error {
+func probeVoting(ctx context.Context, httpClient *http.Client, apiURL string, needsSeat bool) error {
 	status, err := api.FetchStatus(ctx, httpClient, apiURL)
-	if err == nil && (status.State != replica.StateVoting.String() || !status.IsReady) {
+	if err == nil && (needsSeat || status.ValidatorIndex >= 0) && (status.State != replica.StateVoting.String() || !status.IsReady) {
 		return fmt.Errorf("state is %s: %s", status.State, status.Detail)
 	}
 	return err

@@ -6,20 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"path/filepath"
 	"sync"
 
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/archive"
 	"voltra.dev/voltra/internal/atomicfile"
-	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/internal/statesync"
 	"voltra.dev/voltra/internal/storage"
-	"voltra.dev/voltra/internal/storage/changefile"
 	"voltra.dev/voltra/internal/storage/disk"
 	"voltra.dev/voltra/internal/storage/imagefile"
 )
@@ -34,28 +31,20 @@ func (n *node) openArchive(accounts *ledger.GenesisAccounts) (closeArchive func(
 		return func() error { return nil }, nil
 	}
 	var opened *archive.Archive
-	opened = archive.New(archive.Options{Directory: directory, Genesis: n.Genesis, Membership: n.Membership, Accounts: accounts, Logger: n.logger, OnOpen: func() {
+	options := archive.Options{Directory: directory, Genesis: n.Genesis, Membership: n.Membership, SaveChange: newChangeSaver(n.options.Config), Accounts: accounts, Logger: n.logger}
+	options.OnOpen = func() {
 		token, err := loadOperatorToken(filepath.Join(directory, statement.TokenFileName))
 		if err != nil {
 			n.logger.Error("the archive has no operator token, so only account keys can read it", "error", err)
 		}
 		n.server.SetArchive(opened, token)
-	}})
+	}
+	opened = archive.New(options)
 	n.archive, n.checkpoints = opened, statesync.NewCheckpointFetcher(func() []membership.PeerID { return n.health.view.Load().listOtherPeerIDs() }, n.transport.Send)
 	n.health.archive.Store(opened)
 	n.server.SetArchive(opened, "")
-	go func() {
-		importArchivedChanges(n.options.Config, n.Membership, n.logger)
-		_ = opened.Open() // The archive logs its error, and keeps it for the diagnosis.
-	}()
+	go func() { _ = opened.Open() }() // The archive logs its error, and keeps it for the diagnosis.
 	return opened.Close, nil
-}
-
-// importArchivedChanges extends history and the data directory by the verified changes in the archive.
-func importArchivedChanges(configuration *config.Config, history *membership.History, logger *slog.Logger) {
-	if err := changefile.ImportHistory(history, configuration.Storage.ArchiveDirectory, newChangeSaver(configuration)); err != nil {
-		logger.Error("the archive's changes of the membership are unusable", "error", err)
-	}
 }
 
 // loadOperatorToken creates a random token if path does not exist.

@@ -22,7 +22,7 @@ func TestChangeFromAnArchiveNeedsACertificate(t *testing.T) {
 	configuration := &config.Config{}
 	configuration.Storage.DataDirectory, configuration.Storage.ArchiveDirectory = t.TempDir(), t.TempDir()
 	uncertified := membership.NewGenesisConfiguration(network)
-	uncertified.Number, uncertified.FirstEpoch, uncertified.Validators[0].PublicKey = 1, 10, keyring.DerivePublicKey([32]byte{9})
+	uncertified.Number, uncertified.FirstEpoch, uncertified.Validators[0].PublicKey = 1, 1, keyring.DerivePublicKey([32]byte{9})
 	uncertified.UpdateDerivedFields()
 	require.NoError(t, changefile.SaveChange(configuration.Storage.ArchiveDirectory, &membership.Change{Configuration: uncertified}))
 

@@ -30,6 +30,8 @@ func TestArchiveAdmitsItsValidatorOnAnEmptyDataDirectory(t *testing.T) {
 	identity, err := WaitUntilAdmitted(t.Context(), configuration, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	require.Equal(t, network.GetLatest().Validators[4].PeerID, identity.Self)
+	require.Zero(t, identity.Membership.GetLatest().Number, "KB1411: the archive can lack the boundary of that change")
+	require.NoDirExists(t, filepath.Join(configuration.Storage.DataDirectory, changefile.DirectoryName))
 }
 
 // The others hear each other, but not that validator, until they have its changes.

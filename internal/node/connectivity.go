@@ -108,6 +108,17 @@ func describeConnectivity(paths *api.Connectivity) string {
 	return text.String()
 }
 
+// describeAlternates names the peers that answer only at another address than that of their seat, as a suffix for a diagnosis.
+func describeAlternates(paths []transport.PathReport) string {
+	var peers api.PeerSet
+	for index, path := range paths {
+		if path.AlternateAddress != "" {
+			peers.AddPeer(index)
+		}
+	}
+	return describePeers("peers that have moved without 'voltra validator set-address'", peers)
+}
+
 // describePeers returns a clause that starts with a semicolon, or nothing for an empty set.
 func describePeers(description string, peers api.PeerSet) string {
 	if peers.Count == 0 {

@@ -37,6 +37,8 @@ type health struct {
 	// getReport is set before the first call of getStatus.
 	getReport func() transport.Report
 	view      atomic.Pointer[memberView]
+	// pending is the configuration that the applied checkpoint has scheduled, or nil.
+	pending atomic.Pointer[membership.Configuration]
 
 	certificates atomic.Pointer[certificateStore] // nil until the API listens
 
@@ -184,7 +186,9 @@ func (h *health) getStatus(now time.Time) api.Status {
 			status.HeardPeerCount++
 		}
 	}
-	status.Connectivity = assessConnectivity(view.orderPaths(h.getReport()), status.ValidatorIndex, view.members.Parameters.Quorum,
+	report := h.getReport()
+	memberReport := view.orderPaths(report)
+	status.Connectivity = assessConnectivity(memberReport, status.ValidatorIndex, view.members.Parameters.Quorum,
 		func(index int) bool { return isRecent(&h.heardOffsets[view.getPeerID(index)], uptime, recentWindow) })
 	replicaOffset := time.Duration(h.replicaOffset.Load())
 	isStarting := replicaOffset == 0 || uptime-replicaOffset < startDuration
@@ -222,6 +226,9 @@ func (h *health) getStatus(now time.Time) api.Status {
 		limitFaultMargin(&status, view.members.Parameters)
 		h.discountCutLinks(view, &status.Connectivity, uptime)
 	}
-	status.Diagnosis.Message += describeConnectivity(&status.Connectivity)
+	if next := h.findScheduledChange(view); next != nil && !isStarting {
+		discountScheduledChange(&status.Connectivity, view.members, next, h.identity.Self, report.Paths)
+	}
+	status.Diagnosis.Message += describeConnectivity(&status.Connectivity) + describeAlternates(memberReport.Paths)
 	return status
 }

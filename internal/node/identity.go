@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	"voltra.dev/voltra/internal/api"
@@ -25,10 +26,15 @@ type Identity struct {
 	Address string
 	Seed    [32]byte
 
+	// peerList is from the data directory or transport.join_urls, and is not verified.
 	peerList *api.PeerList
 }
 
-var errNotAdmitted = errors.New("no validator with the public key")
+var (
+	errNotAdmitted = errors.New("no validator with the public key")
+	// errPeerIDChanged ends one run of the node. The next one loads the Identity again.
+	errPeerIDChanged = errors.New("the peer ID of this validator has changed")
+)
 
 // LoadIdentity reads the key, the genesis and the stored changes that configuration names, and checks that they belong together.
 func LoadIdentity(configuration *config.Config) (*Identity, error) {
@@ -51,29 +57,75 @@ func LoadIdentity(configuration *config.Config) (*Identity, error) {
 	return identity, nil
 }
 
-// findSelf sets Self and Address. Only a candidate, which no configuration includes yet, takes its peer ID from the unverified list.
-func (i *Identity) findSelf() error {
+// findListedSelf returns the entry of list with this validator's key, unless the latest configuration has its peer ID.
+func (i *Identity) findListedSelf(list *api.PeerList) (self api.Peer, isFound bool) {
 	publicKey := keyring.DerivePublicKey(i.Seed)
-	for _, peer := range i.peerList.Peers {
-		if peer.PublicKey == publicKey && peer.PeerID < membership.PeerIDCount && governance.CheckAddress(peer.Address) == nil {
-			i.Self, i.Address = peer.PeerID, peer.Address
-		}
+	index := slices.IndexFunc(list.Peers, func(peer api.Peer) bool {
+		return peer.PublicKey == publicKey && peer.PeerID < membership.PeerIDCount && governance.CheckAddress(peer.Address) == nil
+	})
+	if index < 0 {
+		return api.Peer{}, false
 	}
-	for number := i.Membership.GetLatest().Number + 1; number > 0; number-- {
+	return list.Peers[index], i.Membership.GetLatest().FindIndex(list.Peers[index].PeerID) < 0
+}
+
+// findSelf sets Self and Address. Only a key that the latest configuration lacks takes its peer ID from the unverified list,
+// because each admission assigns a new one.
+func (i *Identity) findSelf() error {
+	publicKey, latest := keyring.DerivePublicKey(i.Seed), i.Membership.GetLatest()
+	listed, isListed := i.findListedSelf(i.peerList)
+	if isListed && !slices.Contains(latest.GetPublicKeys(), publicKey) {
+		i.Self, i.Address = listed.PeerID, listed.Address
+		return nil
+	}
+	for number := latest.Number + 1; number > 0; number-- {
 		members := i.Membership.GetChange(number - 1).Configuration
-		if index := slices.Index(members.GetPublicKeys(), publicKey); index >= 0 {
-			self := &members.Validators[index]
-			i.Self, i.Address = self.PeerID, cmp.Or(i.Address, self.Address)
-			if i.Address == "" {
-				i.Address = i.Genesis.Validators[i.Self].Address
-			}
-			return nil
+		index := slices.Index(members.GetPublicKeys(), publicKey)
+		if index < 0 {
+			continue
 		}
-		if i.Address != "" { // A key that is admitted again has a new peer ID.
-			return nil
+		self := &members.Validators[index]
+		if members != latest && latest.FindIndex(self.PeerID) >= 0 { // Peer IDs are assigned in a cycle.
+			break
 		}
+		if i.Self, i.Address = self.PeerID, cmp.Or(listed.Address, self.Address); i.Address == "" {
+			i.Address = i.Genesis.Validators[i.Self].Address
+		}
+		return nil
 	}
 	return fmt.Errorf("%w %x", errNotAdmitted, publicKey)
+}
+
+// findNewPeerID reports whether the peers know this key by another ID than Self. state can be nil. The unverified list
+// counts only if isIsolated: a handshake binds both IDs, so the answers of more than the faulty members confirm Self.
+func (i *Identity) findNewPeerID(state *governance.State, list *api.PeerList, isIsolated bool) (peerID membership.PeerID, hasChanged bool) {
+	publicKey, latest := keyring.DerivePublicKey(i.Seed), i.Membership.GetLatest()
+	if index := slices.Index(latest.GetPublicKeys(), publicKey); index >= 0 {
+		return latest.Validators[index].PeerID, latest.Validators[index].PeerID != i.Self
+	}
+	if state != nil && state.Current.Number == latest.Number && i.Membership.GetPrevious().FindIndex(i.Self) >= 0 {
+		for _, candidate := range state.Candidates {
+			if candidate.PublicKey == publicKey {
+				return candidate.PeerID, candidate.PeerID != i.Self
+			}
+		}
+	}
+	if listed, isListed := i.findListedSelf(list); isListed && isIsolated && listed.PeerID != i.Self {
+		return listed.PeerID, true
+	}
+	return i.Self, latest.FindIndex(i.Self) >= 0 // findSelf rejects the ID of another key.
+}
+
+// findSelfInArchive is findSelf with the changes in an archive. It adds none to Membership, because the archive can lack their boundaries.
+func (i *Identity) findSelfInArchive(directory string, logger *slog.Logger) (isFound bool) {
+	archived := *i
+	archived.Membership = i.Membership.Clone()
+	if err := changefile.ImportHistory(archived.Membership, directory, func(*membership.Change) error { return nil }); err != nil {
+		logger.Error("the archive's changes of the membership are unusable", "error", err)
+	}
+	isFound = archived.findSelf() == nil
+	i.Self, i.Address = archived.Self, archived.Address
+	return isFound
 }
 
 // NewDescriptor returns the public descriptor of the validator that has the given seed.

@@ -14,8 +14,11 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/config"
+	"voltra.dev/voltra/internal/governance"
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/receipt"
@@ -27,6 +30,7 @@ const (
 	// joinInterval is the time between two rounds of requests to transport.join_urls, and joinTimeout limits one request.
 	joinInterval, joinTimeout = 2 * time.Second, heardWindow
 	maxJoinResponseBytes      = 32 << 20
+	maxHintLookupCount        = 16
 )
 
 func savePeerList(configuration *config.Config, list *api.PeerList) error {
@@ -103,8 +107,9 @@ func WaitUntilAdmitted(ctx context.Context, configuration *config.Config, logger
 	identity, err := LoadIdentity(configuration)
 	if errors.Is(err, errNotAdmitted) && configuration.Storage.ArchiveDirectory != "" {
 		// After the loss of all data directories, no peer knows of the admission.
-		importArchivedChanges(configuration, identity.Membership, logger)
-		identity, err = LoadIdentity(configuration)
+		if identity.findSelfInArchive(configuration.Storage.ArchiveDirectory, logger) {
+			err = nil
+		}
 	}
 	if !errors.Is(err, errNotAdmitted) || len(configuration.Transport.JoinURLs) == 0 {
 		return identity, err
@@ -133,21 +138,59 @@ func mayLackChanges(status *api.Status, faultyCount int) bool {
 	return status.HeardPeerCount <= faultyCount || status.IsStale && status.CheckpointAgeMillis > maxCheckpointAge.Milliseconds()
 }
 
-// followJoinURLs asks transport.join_urls whenever mayLackChanges holds.
+// mayLackAddresses reports whether the peers that do not answer leave this validator at most a bare quorum, or can keep the network from a checkpoint.
+func mayLackAddresses(status *api.Status) bool {
+	return status.Connectivity.Missing.Count > 0 && (status.Connectivity.FaultMargin <= 0 || status.CheckpointAgeMillis > maxCheckpointAge.Milliseconds())
+}
+
+// followJoinURLs asks transport.join_urls every heardWindow while this validator may lack changes or addresses, and keeps the hints in the transport.
 func (n *node) followJoinURLs(ctx context.Context) {
-	for len(n.options.Config.Transport.JoinURLs) > 0 {
-		if mayLackChanges(new(n.health.getStatus(time.Now())), n.Membership.GetLatest().Parameters.FaultyCount) {
-			if list, err := fetchMembership(ctx, n.options.Config, n.Membership); err == nil {
-				n.peers.joined.Store(list)
-				n.peers.requestUpdate()
-			} else if ctx.Err() == nil {
-				n.logger.Warn("a request to transport.join_urls has failed", "error", err)
-			}
+	for fetchedAt := (time.Time{}); ; {
+		n.suggestAddresses(ctx)
+		if len(n.options.Config.Transport.JoinURLs) > 0 && time.Since(fetchedAt) >= heardWindow {
+			fetchedAt = time.Now()
+			n.fetchHints(ctx)
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(heardWindow):
+		case <-time.After(joinInterval):
 		}
+	}
+}
+
+func (n *node) fetchHints(ctx context.Context) {
+	if status := new(n.health.getStatus(time.Now())); !mayLackChanges(status, n.Membership.GetLatest().Parameters.FaultyCount) && !mayLackAddresses(status) {
+		return
+	}
+	if list, err := fetchMembership(ctx, n.options.Config, n.Membership); err == nil {
+		n.peers.hints.Store(list)
+		n.peers.requestUpdate()
+		n.suggestAddresses(ctx)
+	} else if ctx.Err() == nil {
+		n.logger.Warn("a request to transport.join_urls has failed", "error", err)
+	}
+}
+
+// suggestAddresses passes at most one hint for each certified peer to the transport, which uses it only if the certified address does not answer.
+func (n *node) suggestAddresses(ctx context.Context) {
+	addresses := map[[32]byte]string{}
+	for _, peer := range n.peers.hints.Load().Peers {
+		addresses[peer.PublicKey] = peer.Address
+	}
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	var lookups errgroup.Group
+	lookups.SetLimit(maxHintLookupCount)
+	validators, _ := n.listCertifiedPeers()
+	paths := n.transport.GetReport().Paths
+	for _, validator := range validators {
+		isAnswering := int(validator.PeerID) < len(paths) && paths[validator.PeerID].IsAnswering
+		if address := addresses[validator.PublicKey]; !isAnswering && address != validator.Address && governance.CheckAddress(address) == nil {
+			lookups.Go(func() error { return n.transport.SuggestAddress(ctx, validator.PeerID, address) })
+		}
+	}
+	if err := lookups.Wait(); err != nil {
+		n.logger.Debug("the lookup of a suggested address has failed", "error", err)
 	}
 }

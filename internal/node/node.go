@@ -64,7 +64,7 @@ type Machine interface {
 	AddOperation(encoded []byte)
 }
 
-// node holds what lasts as long as the process. A session holds what a state sync replaces.
+// node holds what lasts as long as the peer ID, and so usually the process. A session holds what a state sync replaces.
 type node struct {
 	*Identity
 	options   Options
@@ -107,11 +107,20 @@ type node struct {
 
 // Run runs a validator until ctx ends, and then returns nil, or until a fatal error.
 // It sets the thread count and the garbage collector's target of the process.
-func Run(ctx context.Context, options Options) (err error) {
+func Run(ctx context.Context, options Options) error {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // It must not end the process before or after reloadOnHangup.
 	if err := options.Config.Validate(); err != nil {
 		return err
 	}
+	for {
+		if err := runWithIdentity(ctx, options); !errors.Is(err, errPeerIDChanged) {
+			return err
+		}
+	}
+}
+
+// runWithIdentity is Run under one peer ID.
+func runWithIdentity(ctx context.Context, options Options) (err error) {
 	identity, err := WaitUntilAdmitted(ctx, options.Config, cmp.Or(options.Logger, options.Config.Log.NewLogger(os.Stderr)))
 	if errors.Is(err, context.Canceled) {
 		return nil
@@ -136,7 +145,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	n.startView(ctx, n.Membership.GetLatest())
-	go n.followPeers(ctx)
+	go n.followPeers(ctx, fail)
 	go n.followJoinURLs(ctx)
 	stopServers, err := n.startServers(fail)
 	if err != nil {
@@ -155,7 +164,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := <-n.result; err != nil {
 		return err
 	}
-	if cause := context.Cause(ctx); errors.Is(cause, errServerFailed) {
+	if cause := context.Cause(ctx); errors.Is(cause, errServerFailed) || errors.Is(cause, errPeerIDChanged) {
 		return cause
 	}
 	n.logger.Info("validator stopped")
@@ -192,7 +201,7 @@ func newNode(options Options, identity *Identity) (*node, error) {
 		queries:     make(chan api.AccountQuery, queryQueueLength),
 	}
 	n.peers.applied.Store(&ledgerPeers{})
-	n.peers.joined.Store(identity.peerList)
+	n.peers.hints.Store(identity.peerList)
 	n.health = newHealth(time.Now(), identity, n.logger)
 	n.health.versions = cmp.Or(n.options.Versions, wire.GetSupportedVersions())
 	n.metrics = newNodeMetrics(n)
@@ -213,7 +222,7 @@ func newNode(options Options, identity *Identity) (*node, error) {
 }
 
 func (n *node) listenForValidators() (*transport.Endpoint, error) {
-	validators, _ := n.listPeers()
+	validators, _ := n.listCertifiedPeers()
 	peers := n.buildTransportPeers(validators)
 	privateKey, _ := genesis.DeriveTransportKey(n.Seed)
 	listening, err := transport.ListenEndpoint(transport.Config{

@@ -3,10 +3,12 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/governance"
@@ -30,8 +32,8 @@ type ledgerPeers struct {
 // peerUpdates passes the changes of the membership from the event loop to followPeers.
 type peerUpdates struct {
 	applied atomic.Pointer[ledgerPeers]
-	// joined is the latest list from transport.join_urls or the data directory.
-	joined atomic.Pointer[api.PeerList]
+	// hints is the latest list from transport.join_urls or the data directory. It is not verified, so it overrides nothing and is not served.
+	hints  atomic.Pointer[api.PeerList]
 	wakeUp chan struct{}
 	// latest is the last configuration that the event loop has seen.
 	latest *membership.Configuration
@@ -69,6 +71,7 @@ func (s *session) tickMembership(status *replica.Status) {
 	n, updates := s.node, &s.node.peers
 	drainChannel(n.operations, operationQueueLength, s.machine.AddOperation)
 	state, number, latest := s.state.GetGovernance(), s.state.GetHeader().Number, n.Membership.GetLatest()
+	n.health.pending.Store(state.Pending)
 	// A boundary only removes peers that were retired before. That can wait, whereas the first messages of the new Replica cannot.
 	isDeferred := !status.IsObserver && number+1 == latest.FirstEpoch && updates.applied.Load().state != nil
 	if state != updates.applied.Load().state && !isDeferred {
@@ -81,32 +84,31 @@ func (s *session) tickMembership(status *replica.Status) {
 	}
 }
 
-// listPeers returns the peers of the transport. Their keys are certified. Only their addresses can come from an unverified list.
-func (n *node) listPeers() (validators []membership.Validator, checkpoint uint64) {
-	applied, joined, latest := n.peers.applied.Load(), n.peers.joined.Load(), n.Membership.GetLatest()
+// listCertifiedPeers returns the peers of the applied checkpoint, or the members of the latest configuration if that is later.
+func (n *node) listCertifiedPeers() (validators []membership.Validator, checkpoint uint64) {
+	applied, latest := n.peers.applied.Load(), n.Membership.GetLatest()
 	if validators = slices.Clone(latest.Validators); applied.state != nil && applied.state.GetConfiguration(math.MaxUint64).Number >= latest.Number {
 		validators = applied.state.ListPeers()
 	}
-	if !slices.ContainsFunc(validators, func(validator membership.Validator) bool { return validator.PeerID == n.Self }) {
-		validators = append(validators, membership.Validator{Validator: NewDescriptor("", n.Address, n.Seed), PeerID: n.Self})
-	}
-	if checkpoint = max(applied.checkpoint+1, latest.FirstEpoch) - 1; joined.Checkpoint <= checkpoint {
-		return validators, checkpoint
-	}
-	addresses := map[[32]byte]string{}
-	for _, peer := range joined.Peers {
-		if governance.CheckAddress(peer.Address) == nil {
-			addresses[peer.PublicKey] = peer.Address
-		}
-	}
-	for index := range validators {
-		validators[index].Address = cmp.Or(addresses[validators[index].PublicKey], validators[index].Address)
-	}
-	return validators, joined.Checkpoint
+	return validators, max(applied.checkpoint+1, latest.FirstEpoch) - 1
 }
 
-func (n *node) buildTransportPeers(validators []membership.Validator) (peers []transport.Peer) {
-	for _, validator := range validators {
+// withSelf returns validators with exactly one entry of this validator's key, which has its peer ID.
+func (n *node) withSelf(validators []membership.Validator) []membership.Validator {
+	self := membership.Validator{Validator: NewDescriptor("", n.Address, n.Seed), PeerID: n.Self}
+	validators = slices.DeleteFunc(slices.Clone(validators), func(validator membership.Validator) bool {
+		return (validator.PeerID == self.PeerID) != (validator.PublicKey == self.PublicKey)
+	})
+	if !slices.ContainsFunc(validators, func(validator membership.Validator) bool { return validator.PeerID == n.Self }) {
+		validators = append(validators, self)
+	}
+	return validators
+}
+
+// buildTransportPeers adds the members of the previous configuration to certified, because only they can hold its boundary.
+func (n *node) buildTransportPeers(certified []membership.Validator) (peers []transport.Peer) {
+	previous := slices.DeleteFunc(slices.Clone(n.Membership.GetPrevious().Validators), func(validator membership.Validator) bool { return validator.PeerID == n.Self })
+	for _, validator := range slices.Concat(previous, n.withSelf(certified)) { // A later entry replaces one with its peer ID.
 		if validator.Address == "" {
 			validator.Address = n.Genesis.Validators[validator.PeerID].Address
 		}
@@ -116,23 +118,30 @@ func (n *node) buildTransportPeers(validators []membership.Validator) (peers []t
 	return peers
 }
 
-// followPeers applies each change of the membership to the parts of the node outside the event loop, until ctx ends.
-func (n *node) followPeers(ctx context.Context) {
+// followPeers applies each change of the membership to the parts of the node outside the event loop, until ctx ends or it calls stop.
+func (n *node) followPeers(ctx context.Context, stop context.CancelCauseFunc) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-n.peers.wakeUp:
+		case <-time.After(joinInterval): // A peer can answer at another address meanwhile.
 		}
-		if err := n.updatePeers(ctx); err != nil {
+		if err := n.updatePeers(ctx); errors.Is(err, errPeerIDChanged) {
+			stop(err)
+			return
+		} else if err != nil {
 			n.reportResult(fmt.Errorf("update the peers: %w", err))
 		}
 	}
 }
 
 func (n *node) updatePeers(ctx context.Context) error {
-	validators, checkpoint := n.listPeers()
+	validators, checkpoint := n.listCertifiedPeers()
 	latest := n.Membership.GetLatest()
+	if err := n.checkPeerID(); err != nil {
+		return err
+	}
 	if err := n.transport.SetPeers(n.buildTransportPeers(validators), chooseWakeUps(latest.Parameters).readInterval); err != nil {
 		return err
 	}
@@ -141,17 +150,44 @@ func (n *node) updatePeers(ctx context.Context) error {
 			"validator_count", len(latest.Validators), "validator_index", latest.FindIndex(n.Self))
 		n.startView(ctx, latest)
 	}
-	list := &api.PeerList{Checkpoint: checkpoint, Configuration: latest.Number}
-	for _, validator := range validators {
-		list.Peers = append(list.Peers, api.Peer{PeerID: validator.PeerID, PublicKey: validator.PublicKey, Address: validator.Address})
-	}
-	n.server.SetPeers(list, n.Membership.GetMaxValidatorCount())
-	isFromGenesis := !slices.ContainsFunc(list.Peers, func(peer api.Peer) bool { return peer.Address != "" })
-	if isFromGenesis || n.peers.applied.Load().state == nil || slices.Equal(list.Peers, n.savedPeers) {
+	paths := n.transport.GetReport().Paths
+	n.server.SetPeers(&api.PeerList{Checkpoint: checkpoint, Configuration: latest.Number, Peers: describeAddresses(validators, paths)}, n.Membership.GetMaxValidatorCount())
+	peers := describeAddresses(n.withSelf(validators), paths)
+	isFromGenesis := !slices.ContainsFunc(peers, func(peer api.Peer) bool { return peer.Address != "" })
+	if isFromGenesis || n.peers.applied.Load().state == nil || slices.Equal(peers, n.savedPeers) {
 		return nil
 	}
-	n.savedPeers = list.Peers
-	return savePeerList(n.options.Config, list)
+	n.savedPeers = peers
+	return savePeerList(n.options.Config, &api.PeerList{Checkpoint: checkpoint, Configuration: latest.Number, Peers: peers})
+}
+
+// describeAddresses gives each validator its certified address, unless it has proven to this one that it answers only at another.
+func describeAddresses(validators []membership.Validator, paths []transport.PathReport) (peers []api.Peer) {
+	for _, validator := range validators {
+		if int(validator.PeerID) < len(paths) {
+			validator.Address = cmp.Or(paths[validator.PeerID].AlternateAddress, validator.Address)
+		}
+		peers = append(peers, api.Peer{PeerID: validator.PeerID, PublicKey: validator.PublicKey, Address: validator.Address})
+	}
+	return peers
+}
+
+// checkPeerID returns errPeerIDChanged once the data directory has this key's new peer ID.
+func (n *node) checkPeerID() error {
+	view, answeringCount := n.health.view.Load(), 0
+	for _, path := range view.orderPaths(n.transport.GetReport()).Paths {
+		if path.IsAnswering {
+			answeringCount++
+		}
+	}
+	isIsolated := answeringCount <= view.members.Parameters.FaultyCount && time.Since(n.health.startTime) >= startDuration
+	peerID, hasChanged := n.findNewPeerID(n.peers.applied.Load().state, n.peers.hints.Load(), isIsolated)
+	if !hasChanged {
+		return nil
+	}
+	n.logger.Warn("the peers know this validator's key by another peer ID, so it restarts", "peer_id", peerID)
+	self := api.Peer{PeerID: peerID, PublicKey: keyring.DerivePublicKey(n.Seed), Address: n.Address}
+	return cmp.Or(savePeerList(n.options.Config, &api.PeerList{Peers: []api.Peer{self}}), errPeerIDChanged)
 }
 
 // getKeyring implements replica.SupervisorConfig.GetKeyring. It keeps the keyrings of the last few configurations that were used.

@@ -102,8 +102,9 @@ func RemoveRegister(configuration *config.Config) error {
 }
 
 func writeRegisterValue(configuration *config.Config, value string, canOverwrite bool) error {
+	// A register needs only the key and the genesis. A newcomer learns of its admission in its first start, which needs the register.
 	identity, err := LoadIdentity(configuration)
-	if err != nil {
+	if isNewcomer := errors.Is(err, errNotAdmitted) && len(configuration.Transport.JoinURLs) > 0; err != nil && !isNewcomer {
 		return err
 	}
 	register, err := openRegister(&configuration.Fencing, identity)

@@ -53,12 +53,22 @@ func (n *node) StartStopCheck() (done <-chan struct{}, getResult func() api.Stop
 		return closed, n.checkObserverStop
 	}
 	survey := view.surveyor.RequestSurvey()
-	return survey.Done, func() api.StopCheck { return buildStopCheck(&survey.Result, view.members.Parameters) }
+	return survey.Done, func() api.StopCheck {
+		check := buildStopCheck(&survey.Result, view.members.Parameters)
+		if next := n.health.findScheduledChange(view); next != nil {
+			return limitStopCheck(check, survey.Result, view, next)
+		}
+		return check
+	}
 }
 
 func (n *node) checkObserverStop() api.StopCheck {
-	if state, _ := n.GetGovernance(); state == nil || state.FindCandidate(n.Self) != nil {
+	state, number := n.GetGovernance()
+	if state == nil || state.FindCandidate(n.Self) != nil {
 		return api.StopCheck{Message: "this validator has no seat yet, but the next configuration can need its votes"}
+	}
+	if latest := n.Membership.GetLatest(); number < latest.FirstEpoch && n.Membership.GetPrevious().FindIndex(n.Self) >= 0 {
+		return api.StopCheck{Message: fmt.Sprintf("this validator's key is retired, but the members of configuration %d can still need its checkpoints", latest.Number)}
 	}
 	return api.StopCheck{IsSafe: true, Message: "this validator has no seat"}
 }
