@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -174,7 +175,7 @@ func (w *Wallet) runPurchase(ctx context.Context, purchase walletstate.StartPurc
 	} else if ctx.Err() != nil {
 		return walletstate.Reply{}, nil, fmt.Errorf("no payment was signed: %w", ctx.Err())
 	}
-	purchase.Request = w.adoptPaidAmount(ctx, request)
+	_, _ = cryptorand.Read(purchase.FenceReference[:]) // It never returns an error.
 	reply, settlements, err := w.runCall(ctx, func(id walletstate.CallID) (walletstate.Event, error) {
 		record, isFound, err := w.findSale(request)
 		if purchase.Call, purchase.Nonce = id, uint16(rand.Uint32()); isFound {

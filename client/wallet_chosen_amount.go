@@ -8,14 +8,10 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// adoptPaidAmount returns request with the amount of a proven payment that another device of the account has made for it.
-// The ledger settles each amount separately, and so answers only that one with payment.StatusDuplicate.
+// findPaidAmount returns the amount of a proven payment that the account has made for request, or 0.
 // Like an account read, it ends after two gateways have listed none, and a purchase goes on without an answer.
-func (w *Wallet) adoptPaidAmount(ctx context.Context, request payment.Request) payment.Request {
+func (w *Wallet) findPaidAmount(ctx context.Context, request payment.Request) uint64 {
 	c, sale := w.config.Client, ExpectRequest(request)
-	if request.MinAmount == 0 || request.LastEpoch == 0 || request.IsReusable || !sale.isIndexed() || w.hasSale(request) {
-		return request
-	}
 	ctx, cancel := context.WithTimeout(ctx, walletstate.QueryTimeout)
 	defer cancel()
 	reader, emptyCount := saleReader{client: c, sale: sale}, 0
@@ -28,23 +24,19 @@ func (w *Wallet) adoptPaidAmount(ctx context.Context, request payment.Request) p
 		if answer.err != nil {
 			continue
 		} else if answer.value != nil {
-			request.Amount = answer.value.Payment.Amount
-			break
+			return answer.value.Payment.Amount
 		} else if emptyCount++; emptyCount == c.countConfirmingGateways() {
 			break
 		}
 		time.AfterFunc(maxAccountAge/2, cancel)
 	}
-	return request
+	return 0
 }
 
-// hasSale is true after an error too, which the purchase then reports.
-func (w *Wallet) hasSale(request payment.Request) bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.lifetime.Err() != nil {
-		return true
-	}
-	_, isFound, err := w.findSale(request)
-	return isFound || err != nil
+// isPaidWithOtherAmount reports whether a gateway proves that the account has paid the request of signed with another amount.
+func (w *Wallet) isPaidWithOtherAmount(ctx context.Context, signed *payment.Signed) bool {
+	request := signed.GetRequest()
+	request.MinAmount = 1
+	paidAmount := w.findPaidAmount(ctx, request)
+	return paidAmount != 0 && paidAmount != signed.Amount
 }

@@ -20,6 +20,8 @@ func (w *Wallet) runBackgroundTask(task *walletstate.Task) {
 		w.endTask(w.readAccount(ctx))
 	case walletstate.TaskProveAccount:
 		w.endTask(w.proveAccount(ctx, task))
+	case walletstate.TaskSearchAmount:
+		w.endTask(walletstate.AmountSearchEnded{Task: task.ID, PaidAmount: w.findPaidAmount(ctx, task.Request)})
 	default:
 		if settlement := w.runPaymentTask(ctx, task); task.IsReported && w.config.OnSettle != nil && settlement.Result.Status != payment.StatusPending {
 			w.config.OnSettle(settlement)
@@ -59,6 +61,9 @@ func (w *Wallet) sendTask(ctx context.Context, task *walletstate.Task) (Result, 
 		if result, err := observation.runUntilOutcome(graceContext, ExpectAnySale()); result.Evidence != "" || task.Kind == walletstate.TaskObserve || observation.isExhausted() {
 			return result, err
 		}
+	}
+	if task.ChecksAmount && w.isPaidWithOtherAmount(ctx, &task.Signed) {
+		task.Kind = walletstate.TaskCancel
 	}
 	var s *submission
 	var signerError error

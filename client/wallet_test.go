@@ -284,8 +284,9 @@ func TestWalletSendsConcurrentlyAndCompactsItsFile(t *testing.T) {
 		}
 		time.Sleep(30 * 24 * time.Hour)
 		repeating := f.openWallet(t, path, f.serveHonestly)
-		repeating.rewriteThreshold = 0 // The next record prunes the index.
-		requireSend(t, repeating, newRequest(1, 2), "final", roundCount*concurrency)
+		repeating.rewriteThreshold = 0                    // The next record prunes the index.
+		const spentCount = roundCount * (concurrency + 1) // Each round has one fence.
+		requireSend(t, repeating, newRequest(1, 2), "final", spentCount)
 		for round := range roundCount {
 			if _, _, err := repeating.Send(t.Context(), payment.Request{Payee: shop, Amount: 1, Reference: payment.Reference{1, byte(round)}}); err != nil {
 				t.Error(err)
@@ -295,7 +296,7 @@ func TestWalletSendsConcurrentlyAndCompactsItsFile(t *testing.T) {
 		requireValue(0, repeating.Close())
 		// Without a gateway, the sequence number comes from the file.
 		offline := f.openWallet(t, path, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) })
-		if signed := requireValue(offline.Sign(t.Context(), newRequest(1, 0))); signed.Sequence != roundCount*concurrency+1 {
+		if signed := requireValue(offline.Sign(t.Context(), newRequest(1, 0))); signed.Sequence != spentCount+1 {
 			t.Errorf("sequence number is %d", signed.Sequence)
 		}
 	})

@@ -54,7 +54,7 @@ func (e StartIdleWait) applyTo(m *Machine) { m.startCall(e.Call, idleWait{}) }
 
 func (e StartResume) applyTo(m *Machine) {
 	for _, pending := range m.listPendingEntries() {
-		m.startCallTask(e.Call, pending)
+		m.startCallTask(e.Call, pending, pending.needsAmountCheck())
 	}
 	m.resolveCoins()
 	m.startCall(e.Call, idleWait{})
@@ -91,7 +91,7 @@ func (e StartCancel) applyTo(m *Machine) {
 		if isSelected[pending] {
 			pending.IsCancelledByPayer = true
 			m.addWrite(pending.Record)
-			m.startCallTask(e.Call, pending)
+			m.startCallTask(e.Call, pending, false)
 		}
 	}
 	m.resolveCoins()

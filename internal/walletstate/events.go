@@ -19,9 +19,11 @@ type StartPurchase struct {
 	IsHandOver bool
 	// IsConfirmedUnpaid is the caller's statement that no other wallet file has paid the request.
 	IsConfirmedUnpaid bool
-	// ConfirmedSubmitted holds the payments of Reply.Uncancelled that the caller confirms as submitted. With any, the call asks no gateway.
+	// ConfirmedSubmitted holds the payments of Reply.Uncancelled that the caller confirms as submitted. With any, the call reads no account.
 	ConfirmedSubmitted []payment.Signed
-	Nonce              uint16 // random
+	// Nonce and FenceReference are random.
+	Nonce          uint16
+	FenceReference payment.Reference
 	// Indexed is the record of the request that has left the Machine through DropSettled, or nil.
 	Indexed *Record
 }
@@ -84,6 +86,13 @@ type AccountProofEnded struct {
 	IsCurrent bool
 }
 
+// AmountSearchEnded is the result of TaskSearchAmount.
+type AmountSearchEnded struct {
+	Task TaskID
+	// PaidAmount is that of a proven payment of the request by this account, or 0.
+	PaidAmount uint64
+}
+
 // WriteFailed means that a Write is not stored. The Machine then signs nothing.
 type WriteFailed struct{}
 
@@ -102,7 +111,7 @@ type Write struct {
 	Record   Record
 }
 
-// TaskID identifies a task with a payment.
+// TaskID identifies a task with a payment or a request.
 type TaskID uint64
 
 // TaskKind is an operation on the network.
@@ -116,6 +125,7 @@ const (
 	TaskObserveVoid                  // It asks for the outcome of the payment's void entry.
 	TaskReadAccount                  // It ends with AccountReadEnded.
 	TaskProveAccount                 // It ends with AccountProofEnded.
+	TaskSearchAmount                 // It ends with AmountSearchEnded.
 )
 
 // Task is an operation that the host runs, and whose end it reports exactly once.
@@ -127,6 +137,10 @@ type Task struct {
 	// Timeout is zero for the host's default.
 	Timeout time.Duration
 	Signed  payment.Signed
+	// Request is the subject of TaskSearchAmount.
+	Request payment.Request
+	// ChecksAmount turns TaskSubmit into TaskCancel if a search proves that the account has paid the request with another amount.
+	ChecksAmount bool
 	// GracePeriod is the time for which the host first waits for the outcome, as for TaskObserve.
 	GracePeriod time.Duration
 	// IsExpired lets TaskSubmit send the payer's void to a gateway that also regards the payment as expired.

@@ -54,6 +54,7 @@ type Machine struct {
 	pipeline   pipeline
 	calls      map[CallID]call
 	tasks      map[TaskID]runningTask
+	searches   map[TaskID]*purchase
 	lastTaskID TaskID
 
 	now     time.Time // of the current step
@@ -68,7 +69,7 @@ func New(config Config, content Content) *Machine {
 	m := &Machine{
 		config: config, counters: content.Counters, storedCounters: content.Counters,
 		unattended: map[*entry]struct{}{}, sales: map[SaleKey]*entry{}, calls: map[CallID]call{}, tasks: map[TaskID]runningTask{},
-		pipeline: pipeline{inFlight: map[*entry]struct{}{}, waitingCalls: map[CallID]struct{}{}},
+		searches: map[TaskID]*purchase{}, pipeline: pipeline{inFlight: map[*entry]struct{}{}, waitingCalls: map[CallID]struct{}{}},
 	}
 	entries := map[payment.Signature]*entry{}
 	for _, record := range content.Records {

@@ -210,6 +210,7 @@ func (m *model) startPurchase(device *modelDevice, purchase StartPurchase) {
 	m.isConfirmed[purchase.Request.Reference] = m.isConfirmed[purchase.Request.Reference] || purchase.IsConfirmedUnpaid
 	m.startCall(device, &purchase, func(id CallID) Event {
 		purchase.Call, purchase.Nonce = id, uint16(m.random.IntN(4)) // Two devices can sign identical payments.
+		purchase.FenceReference = payment.Reference{2, byte(id >> 8), byte(id)}
 		return purchase
 	})
 }
@@ -259,6 +260,8 @@ func (m *model) startResumption(device *modelDevice) {
 func (m *model) runAccountTask(task Task) Event {
 	count := uint64(len(m.spends))
 	switch isFaulty := m.drawFault(); {
+	case task.Kind == TaskSearchAmount:
+		return AmountSearchEnded{Task: task.ID, PaidAmount: m.findPaidAmount(task.Request)}
 	case task.Kind == TaskReadAccount && isFaulty:
 		lie := AccountReadEnded{IsConnected: true, HasClaim: true, NextSequence: chooseElement(m.random, 0, count+1, 5000), IsAgreed: true, IsUnfunded: m.random.IntN(2) == 0}
 		return chooseElement(m.random, AccountReadEnded{}, lie)
@@ -281,7 +284,8 @@ func (m *model) runPaymentTask(task Task) PaymentTaskEnded {
 	case task.Kind == TaskObserveVoid:
 		subject = void
 	case task.Kind == TaskObserve:
-	case task.Kind == TaskCancel, task.IsExpired, subject.Amount == unfundedAmount:
+	case task.Kind == TaskCancel, task.IsExpired, subject.Amount == unfundedAmount,
+		task.ChecksAmount && !slices.Contains([]uint64{0, subject.Amount}, m.findPaidAmount(subject.GetRequest())):
 		m.sendEntry(void)
 	default:
 		m.sendEntry(subject)
@@ -443,7 +447,7 @@ func (m *model) acceptForgedFinal(device *modelDevice) {
 
 func runModel(t *testing.T, selected modelCase, seed uint64) { runTracedModel(t, selected, seed, nil) }
 
-func runTracedModel(t *testing.T, selected modelCase, seed uint64, trace *json.Encoder) {
+func newModel(t *testing.T, selected modelCase, seed uint64, trace *json.Encoder) *model {
 	m := &model{
 		ledgerModel: ledgerModel{now: startTime, settlements: map[payment.RequestID]payment.Payment{}}, modelCase: selected, t: t, trace: trace,
 		random: rand.New(rand.NewPCG(seed, 0)), mayCancel: map[payment.Payment]bool{}, isConfirmed: map[payment.Reference]bool{},
@@ -453,6 +457,11 @@ func runTracedModel(t *testing.T, selected modelCase, seed uint64, trace *json.E
 		device.file, m.devices = device.backup.copyFile(), append(m.devices, device)
 		m.openFile(device, false)
 	}
+	return m
+}
+
+func runTracedModel(t *testing.T, selected modelCase, seed uint64, trace *json.Encoder) {
+	m := newModel(t, selected, seed, trace)
 	for range 80 {
 		device := chooseElement(m.random, m.devices...)
 		chooseElement(m.random, m.startRandomPurchase, m.startRandomPurchase, m.startRandomPurchase, m.startRandomPurchase,

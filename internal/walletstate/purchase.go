@@ -36,6 +36,7 @@ type purchase struct {
 	hasRead, isOnline bool
 	hasRepeatedStages bool
 	earlierDeadline   time.Time
+	search            amountSearch
 	// initialProofCount is accountQueries.currentProofCount at the start of the call.
 	initialProofCount int
 }
@@ -58,12 +59,16 @@ func (e StartPurchase) applyTo(m *Machine) {
 	m.startCall(e.Call, current)
 }
 
-// canReplace reports whether the call may sign another payment for the request of sale.
-func (p *purchase) canReplace(sale *entry) bool {
+// hasLedgerRequest reports whether the ledger settles sale and a new payment of the call as one request.
+func (p *purchase) hasLedgerRequest(sale *entry) bool {
 	request := sale.Signed.GetRequest()
 	request.MinAmount, request.IsReusable = p.Request.MinAmount, p.Request.IsReusable
-	isSettledByLedger := sale.Signed.IsRanged() && request == p.Request
-	return sale.State == StateRefused && !sale.IsCancelledByPayer && !isSettledByLedger && (p.IsHandOver || p.replaceable == sale)
+	return sale.Signed.IsRanged() && request == p.Request
+}
+
+// canReplace reports whether the call may sign another payment for the request of sale.
+func (p *purchase) canReplace(sale *entry) bool {
+	return sale.State == StateRefused && !sale.IsCancelledByPayer && !p.hasLedgerRequest(sale) && (p.IsHandOver || p.replaceable == sale)
 }
 
 func (p *purchase) advance(m *Machine, isInterrupted bool) Reply {
@@ -86,6 +91,8 @@ func (p *purchase) advance(m *Machine, isInterrupted bool) Reply {
 		return Reply{IsDone: true, Failure: FailureEarlierUnknown}
 	case isInterrupted:
 		return Reply{IsDone: true, Failure: FailureInterrupted}
+	case sale != nil && sale.State == StateRefused && p.advanceSearch(m): // The request can be paid with another amount.
+		return m.awaitTask()
 	case sale != nil && sale.State != StatePending:
 		return p.repeatOutcome(m, sale)
 	case m.hasWriteFailed && sale == nil:
@@ -96,11 +103,16 @@ func (p *purchase) advance(m *Machine, isInterrupted bool) Reply {
 	if sale != nil && !p.IsHandOver { // Otherwise fillGaps could cancel the payment that this step submits.
 		m.storeFlag(sale, &sale.IsSuperseded, false)
 	}
-	if reply, isPrepared := p.prepare(m); !isPrepared {
+	isSearching := p.advanceSearch(m)
+	switch reply, isPrepared := p.prepare(m); {
+	case !isPrepared:
 		return reply
-	}
-	if sale == nil {
+	case isSearching:
+		return m.awaitTask()
+	case sale == nil:
 		return p.signNewPayment(m)
+	case p.cancelSecondPayment(m, sale):
+		return Reply{}
 	}
 	if p.IsHandOver && !m.isUsableByShop(sale) {
 		return Reply{IsDone: true, Failure: FailureOutcomeUnknown, Record: sale.Record}
@@ -114,7 +126,7 @@ func (p *purchase) advance(m *Machine, isInterrupted bool) Reply {
 		return Reply{IsDone: true, Record: sale.Record}
 	}
 	p.stage, p.submitted, p.isRepeat = stageOutcome, sale, sale.callTaskCount > 0
-	m.startCallTask(p.Call, sale)
+	m.startCallTask(p.Call, sale, false)
 	return Reply{}
 }
 
@@ -189,7 +201,9 @@ func (p *purchase) signNewPayment(m *Machine) Reply {
 		return m.awaitCancellations(uncancelled)
 	case reservedCount >= MaxPendingCount:
 		return Reply{IsDone: true, Failure: FailureFull}
-	case !m.pipeline.isOpen && p.reliesOnFile() && (reservedCount > 0 && !p.IsHandOver || m.isVerifyingSpends()):
+	case p.needsFence(m, reservedCount):
+		return p.sendFence(m, sequence)
+	case m.pipeline.state != pipelineOpen && p.reliesOnFile() && (reservedCount > 0 && !p.IsHandOver || m.isVerifyingSpends()):
 		return p.awaitPipeline(m)
 	case p.yieldsToPipeline(m):
 		return Reply{WaitUntil: p.earlierDeadline}
@@ -215,8 +229,8 @@ func (p *purchase) signNewPayment(m *Machine) Reply {
 		return Reply{IsDone: true, Record: signed.Record}
 	}
 	p.stage, p.submitted, p.isNew, p.isRepeat = stageOutcome, signed, true, false
-	if m.startCallTask(p.Call, p.submitted); !p.isRanged() {
-		m.pipeline.inFlight[p.submitted] = struct{}{}
+	if m.startCallTask(p.Call, p.submitted, false); !p.isRanged() {
+		p.addToPipeline(m)
 	}
 	return Reply{}
 }

@@ -37,7 +37,7 @@ type Record struct {
 	IsPremature bool
 	// IsSuspended means that a gateway has declined the latest submission, so only the caller submits or cancels the payment.
 	IsSuspended bool
-	// IsFiller means that the wallet signed the payment only to spend a free coin.
+	// IsFiller means that the wallet signed the payment only to spend a free coin, or as a fence of the pipeline.
 	IsFiller bool
 	// HasChosenAmount and IsReusable describe the request, and are part of its SaleKey.
 	HasChosenAmount, IsReusable bool
@@ -104,12 +104,15 @@ func GetSaleKey(request payment.Request) SaleKey {
 }
 
 // GetSaleKey returns the key of the request that the payment pays.
-func (r *Record) GetSaleKey() SaleKey {
+func (r *Record) GetSaleKey() SaleKey { return GetSaleKey(r.getRequest()) }
+
+// getRequest has the MinAmount 1 for any minimum, which the record lacks.
+func (r *Record) getRequest() payment.Request {
 	request := r.Signed.GetRequest()
 	if request.IsReusable = r.IsReusable; r.HasChosenAmount {
 		request.MinAmount = 1
 	}
-	return GetSaleKey(request)
+	return request
 }
 
 // HasReference is false for a key that identifies no request.

@@ -37,16 +37,17 @@ func (m *Machine) startTask(subject *entry, task Task) {
 }
 
 // startCallTask submits a pending payment for a caller, or continues its cancellation.
-func (m *Machine) startCallTask(id CallID, subject *entry) {
+func (m *Machine) startCallTask(id CallID, subject *entry, checksAmount bool) {
 	if m.storeFlag(subject, &subject.IsSuspended, false); subject.isBeingCancelled() {
 		m.startTask(subject, Task{Kind: TaskCancel, Call: id})
 	} else {
-		m.startTask(subject, Task{Kind: TaskSubmit, Call: id})
+		m.startTask(subject, Task{Kind: TaskSubmit, Call: id, ChecksAmount: checksAmount})
 	}
 }
 
 func (m *Machine) startBackgroundTask(subject *entry, kind TaskKind) {
 	task := Task{Kind: kind, Timeout: QueryTimeout, GracePeriod: m.getGracePeriod(subject), IsReported: subject.State == StatePending && !subject.IsFiller}
+	task.ChecksAmount = kind == TaskSubmit && subject.needsAmountCheck()
 	wait := QueryTimeout
 	switch {
 	case kind == TaskCancel, kind == TaskSubmit && isExpired(m.now, subject.Signed.ExpiresAt):
@@ -116,7 +117,7 @@ func (m *Machine) handleMissingOutcome(subject *entry, isForgotten bool) {
 	if !subject.isUnresolved() || m.hasWriteFailed {
 		return
 	}
-	m.pipeline.isOpen = false
+	m.pipeline.state = pipelineClosed
 	delete(m.pipeline.inFlight, subject)
 	isAwaitedBy := func(later *entry) bool {
 		return later.callTaskCount > 0 && later.getMinSequence() > max(subject.getMinSequence(), m.counters.SpentCount)
@@ -171,7 +172,7 @@ func (m *Machine) recordVoidOutcome(subject *entry, status payment.Status) {
 	} else if m.recordPipelineSpend(subject); !m.hasSharedVoid(subject) {
 		m.counters.countOwnSpend(subject.getMinSequence())
 	}
-	if subject.IsFiller && subject.isDisplaced {
+	if subject.IsFiller && subject.isDisplaced && subject != m.pipeline.fence {
 		m.refusedFillerExpiry = max(m.refusedFillerExpiry, subject.Signed.ExpiresAt)
 	}
 	m.addWrite(record)

@@ -24,7 +24,7 @@ type traceObject = map[string]any
 
 var (
 	stateNames   = map[State]string{StatePending: "pending", StateFinal: "final", StateRefused: "refused", StateDiscarded: "discarded", StateDuplicate: "duplicate"}
-	taskNames    = []string{"submit", "cancel", "observe", "observeVoid", "readAccount", "proveAccount"}
+	taskNames    = []string{"submit", "cancel", "observe", "observeVoid", "readAccount", "proveAccount", "searchAmount"}
 	failureNames = []string{
 		"", "interrupted", "write", "signer", "requestExpired", "unfunded", "sequenceUnknown", "wrongNetwork", "earlierKept", "earlierUncancelled", "earlierUnknown",
 		"unconfirmed", "submissionUnconfirmed", "outcomeUnknown", "distantLastEpoch", "full", "notPending", "stillPayable",
@@ -60,13 +60,16 @@ func convertRecord(r Record) any {
 	}
 }
 
+func convertRequest(r payment.Request) traceObject {
+	return traceObject{"payee": r.Payee, "amount": r.Amount, "minAmount": r.MinAmount, "reference": r.Reference, "expiresAt": r.ExpiresAt, "lastEpoch": r.LastEpoch, "isReusable": r.IsReusable}
+}
+
 func convertEvent(event Event) traceObject {
 	switch e := event.(type) {
 	case StartPurchase:
-		r := e.Request
 		return traceObject{
 			"type": "purchase", "call": e.Call, "isHandOver": e.IsHandOver, "isConfirmedUnpaid": e.IsConfirmedUnpaid, "nonce": e.Nonce, "confirmedSubmitted": convertElements(e.ConfirmedSubmitted, convertID),
-			"request": traceObject{"payee": r.Payee, "amount": r.Amount, "minAmount": r.MinAmount, "reference": r.Reference, "expiresAt": r.ExpiresAt, "lastEpoch": r.LastEpoch, "isReusable": r.IsReusable},
+			"request": convertRequest(e.Request), "fenceReference": e.FenceReference,
 		}
 	case StartResume:
 		return traceObject{"type": "resume", "call": e.Call}
@@ -83,6 +86,8 @@ func convertEvent(event Event) traceObject {
 		return traceObject{
 			"type": "accountReadEnded", "isConnected": e.IsConnected, "hasClaim": e.HasClaim, "nextSequence": e.NextSequence, "isAgreed": e.IsAgreed, "isUnfunded": e.IsUnfunded, "isWrongNetwork": e.IsWrongNetwork,
 		}
+	case AmountSearchEnded:
+		return traceObject{"type": "amountSearchEnded", "task": e.Task, "paidAmount": e.PaidAmount}
 	case AccountProofEnded:
 		return traceObject{"type": "accountProofEnded", "nextSequence": e.NextSequence, "checkpoint": e.Checkpoint, "isCurrent": e.IsCurrent}
 	}
@@ -92,10 +97,12 @@ func convertEvent(event Event) traceObject {
 func convertTask(task Task) any {
 	converted := traceObject{
 		"kind": taskNames[task.Kind], "id": task.ID, "call": task.Call, "timeoutMillis": task.Timeout.Milliseconds(), "graceMillis": task.GracePeriod.Milliseconds(),
-		"isExpired": task.IsExpired, "isReported": task.IsReported, "minSequence": task.MinSequence, "minCheckpoint": task.MinCheckpoint,
+		"isExpired": task.IsExpired, "isReported": task.IsReported, "minSequence": task.MinSequence, "minCheckpoint": task.MinCheckpoint, "checksAmount": task.ChecksAmount,
 	}
 	if task.Kind < TaskReadAccount {
 		converted["signed"] = json.RawMessage(task.Signed.AppendJSON(nil))
+	} else if task.Kind == TaskSearchAmount {
+		converted["request"] = convertRequest(task.Request)
 	}
 	return converted
 }
@@ -152,5 +159,7 @@ func TestWriteTraces(t *testing.T) {
 		for _, selected := range []modelCase{{1, false}, {1, true}, {2, false}, {2, true}} {
 			runTracedModel(t, selected, seed, json.NewEncoder(output))
 		}
+		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runConcurrentLists()
+		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runChosenAmounts()
 	}
 }

@@ -11,9 +11,11 @@ export interface StartPurchase {
   /** The call only signs the payment, for a shop. */
   isHandOver: boolean;
   isConfirmedUnpaid: boolean;
-  /** The IDs of the earlier payments that the caller confirms as submitted. With any, the call asks no gateway. */
+  /** The IDs of the earlier payments that the caller confirms as submitted. With any, the call reads no account. */
   confirmedSubmitted: string[];
+  /** Both are random. */
   nonce: number;
+  fenceReference: string;
 }
 
 /** status is "pending" unless the host has verified it, or trusts its gateway. The fields from reason on are claims. */
@@ -57,6 +59,8 @@ export type WalletEvent =
   | PaymentTaskEnded
   | ({ type: "accountReadEnded" } & AccountRead)
   | ({ type: "accountProofEnded" } & AccountProof)
+  /** paidAmount is that of a proven payment of the request by this account. */
+  | { type: "amountSearchEnded"; task: number; paidAmount?: bigint }
   | { type: "writeFailed" };
 
 export type PaymentTaskKind = "submit" | "cancel" | "observe" | "observeVoid";
@@ -73,6 +77,8 @@ export interface PaymentTask {
   /** A submission can send the payer's void to a gateway that also regards the payment as expired. */
   isExpired: boolean;
   isReported: boolean;
+  /** A submission turns into a cancellation if a search proves that the account has paid the request with another amount. */
+  checksAmount: boolean;
 }
 
 export interface ProofTask {
@@ -83,7 +89,7 @@ export interface ProofTask {
 }
 
 /** The host reports the end of each task exactly once. */
-export type Task = PaymentTask | ProofTask | { kind: "readAccount"; timeoutMillis: number };
+export type Task = PaymentTask | ProofTask | { kind: "readAccount"; timeoutMillis: number } | { kind: "searchAmount"; id: number; timeoutMillis: number; request: PaymentRequest };
 
 export type Failure =
   | "interrupted" | "write" | "signer" | "requestExpired" | "unfunded" | "sequenceUnknown" | "wrongNetwork" | "earlierKept" | "earlierUncancelled" | "earlierUnknown"

@@ -3,7 +3,7 @@ import { type Actions, type Reply, type WalletEvent, failCall } from "./events.j
 import { Purchase } from "./purchase.js";
 import { isExpired } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, type Entry, WalletState } from "./state.js";
-import { applyAccountProof, applyAccountRead, applyTaskEnd, discardEntry, fillGaps, proveAssumedCoins, proveClosed, startBackgroundTask, startCallTask } from "./tasks.js";
+import { applyAccountProof, applyAccountRead, applyTaskEnd, discardEntry, fillGaps, needsAmountCheck, proveAssumedCoins, proveClosed, startBackgroundTask, startCallTask } from "./tasks.js";
 
 type AdvanceCall = (isInterrupted: boolean) => Reply | Promise<Reply>;
 
@@ -25,7 +25,7 @@ export class Machine extends WalletState {
         return this.#startCall(event.call, (isInterrupted) => purchase.advanceCall(isInterrupted));
       }
       case "resume":
-        for (const pending of this.listPending()) startCallTask(this, event.call, pending);
+        for (const pending of this.listPending()) startCallTask(this, event.call, pending, needsAmountCheck(pending));
         return this.#resolveCoins(event.call);
       case "cancel":
         if (!this.#requirePending(event.ids)) return;
@@ -45,6 +45,9 @@ export class Machine extends WalletState {
       case "paymentTaskEnded": return applyTaskEnd(this, event);
       case "accountReadEnded": return applyAccountRead(this, event);
       case "accountProofEnded": return applyAccountProof(this, event);
+      case "amountSearchEnded":
+        this.searches.get(event.task)!(event.paidAmount);
+        return void this.searches.delete(event.task);
       case "writeFailed": this.hasWriteFailed = true;
     }
   }

@@ -1,12 +1,14 @@
 // One call that pays a request, or signs its payment for a shop.
 import { type Reply, type StartPurchase, failCall } from "./events.js";
 import { Preparation } from "./preparation.js";
-import { getStatus, isExpired } from "./record.js";
-import { CERTIFICATION_TIMEOUT_MILLIS, DEFAULT_LIFETIME_MILLIS, type Entry, type WalletState } from "./state.js";
+import { getStatus, isExpired, isSearchable } from "./record.js";
+import { CERTIFICATION_TIMEOUT_MILLIS, DEFAULT_LIFETIME_MILLIS, type Entry, QUERY_TIMEOUT_MILLIS, type WalletState } from "./state.js";
 import { proveClosed, startBackgroundTask, startCallTask, startTask } from "./tasks.js";
 
 /** The most payments of one payer that a gateway admits at once. */
 export const MAX_PENDING_COUNT = 1 << 14;
+/** The number of waiting calls from which a fence takes fewer round trips than one payment at a time. */
+const MIN_FENCE_CALL_COUNT = 3;
 
 export class Purchase {
   readonly #preparation: Preparation;
@@ -18,18 +20,24 @@ export class Purchase {
   #isNew = false;
   #isRepeat = false;
   #hasRepeatedStages = false;
+  /** The state of the search for a chosen amount. With "paid", the amount of the request is that of a proven payment. */
+  #search: "running" | "unpaid" | "paid" | undefined;
 
   constructor(private readonly m: WalletState, private readonly start: StartPurchase) {
     this.#preparation = new Preparation(m, start);
     const [sale, { pipeline }] = [m.sales.get(this.#preparation.saleKey), m];
     if (sale && (sale.record.state === "refused" || isExpired(m.nowMillis, sale.expiresAt))) this.#replaceable = sale;
-    pipeline.isOpen &&= pipeline.inFlight.size + pipeline.waitingCalls.size > 0;
+    if (pipeline.inFlight.size + pipeline.waitingCalls.size === 0) pipeline.state = "closed";
+  }
+
+  /** Reports whether the ledger settles sale and a new payment of the call as one request. */
+  #hasLedgerRequest(sale: Entry): boolean {
+    const [{ request }, { signed }] = [this.start, sale.record];
+    return sale.isRanged && sale.lastEpoch === request.lastEpoch && (["payee", "amount", "reference", "expiresAt"] as const).every((name) => signed[name] === request[name]);
   }
 
   #canReplace(sale: Entry): boolean {
-    const [{ request, isHandOver }, { signed }] = [this.start, sale.record];
-    const isSettledByLedger = sale.isRanged && sale.lastEpoch === request.lastEpoch && (["payee", "amount", "reference", "expiresAt"] as const).every((name) => signed[name] === request[name]);
-    return sale.record.state === "refused" && !sale.record.isCancelledByPayer && !isSettledByLedger && (isHandOver || this.#replaceable === sale);
+    return sale.record.state === "refused" && !sale.record.isCancelledByPayer && !this.#hasLedgerRequest(sale) && (this.start.isHandOver || this.#replaceable === sale);
   }
 
   async advanceCall(isInterrupted: boolean): Promise<Reply> {
@@ -43,12 +51,15 @@ export class Purchase {
     let sale = m.sales.get(preparation.saleKey);
     if (sale && this.#canReplace(sale) && (m.acceptsOutcome(sale) || sale === this.#submitted)) sale = undefined;
     if (isInterrupted) return sale && !isHandOver ? { isDone: true, record: sale.record, isRepeat: true } : failCall(wasWaiting ? "earlierUnknown" : "interrupted");
+    if (sale?.record.state === "refused" && this.#advanceSearch()) return m.awaitTask();
     if (sale && !sale.isPending) return this.#repeatOutcome(sale);
     if (m.hasWriteFailed && !sale) return failCall("write");
     if (sale !== preparation.existing) [preparation.stage, preparation.existing] = ["start", sale];
     if (sale && !isHandOver) m.storeFlag(sale, "isSuperseded", false);
-    const reply = await preparation.advanceStages();
+    const isSearching = this.#advanceSearch();
+    const reply = (await preparation.advanceStages()) ?? (isSearching ? m.awaitTask() : undefined);
     if (reply || !sale) return reply ?? this.#signNewPayment();
+    if (this.#search === "paid" && !this.#hasLedgerRequest(sale)) return this.#cancelSecondPayment(sale);
     if (isHandOver && !preparation.isUsableByShop(sale)) return failCall("outcomeUnknown", { record: sale.record });
     if (preparation.lacksCheckpoint) return failCall("distantLastEpoch", { record: sale.record });
     if (isHandOver) {
@@ -57,6 +68,24 @@ export class Purchase {
     }
     [this.#awaited, this.#submitted, this.#isRepeat] = ["outcome", sale, sale.callTaskCount > 0];
     startCallTask(m, call, sale);
+    return {};
+  }
+
+  /** Starts the search if the call needs one, and reports whether it is running. */
+  #advanceSearch(): boolean {
+    const { m, start } = this;
+    if (this.#search || !isSearchable(start.request)) return this.#search === "running";
+    this.#search = "running";
+    m.actions.tasks.push({ kind: "searchAmount", id: ++m.lastTaskId, timeoutMillis: QUERY_TIMEOUT_MILLIS, request: start.request });
+    m.searches.set(m.lastTaskId, (amount) => ([this.#search, start.request] = amount ? ["paid", { ...start.request, amount }] : ["unpaid", start.request]));
+    return true;
+  }
+
+  /** Cancels a pending payment that the ledger would apply beside the proven one. The call then replaces it by a duplicate. */
+  #cancelSecondPayment(sale: Entry): Reply {
+    this.m.storeFlag(sale, "isSuperseded", true);
+    [this.#awaited, this.#submitted, this.#replaceable, this.#isRepeat] = ["outcome", sale, sale, false];
+    startTask(this.m, sale, "cancel", { call: this.start.call });
     return {};
   }
 
@@ -125,14 +154,34 @@ export class Purchase {
     const [uncancelled, reservedCount] = [this.#listUncancelled(), sequence - Math.max(counters.spentCount, counters.assumedCount)];
     if (uncancelled.length > 0) return m.findWait((open) => uncancelled.includes(open)) ?? failCall("submissionUnconfirmed", { uncancelled: uncancelled.map(({ record }) => record) });
     if (reservedCount >= MAX_PENDING_COUNT) return failCall("full");
-    if (!pipeline.isOpen && reliesOnWallet && ((reservedCount > 0 && !isHandOver) || (hasUnexplainedSpend && m.hasTaskUpTo(counters.spentCount - 1)))) {
-      if (m.tasks.size === 0) return failCall("earlierUnknown");
-      pipeline.waitingCalls.add(this.start.call);
-      return m.awaitTask();
-    }
+    if (pipeline.state === "ready" && reliesOnWallet && !isHandOver && (reservedCount > 0 || pipeline.waitingCalls.size + 1 >= MIN_FENCE_CALL_COUNT)) return this.#sendFence(sequence);
+    if (pipeline.state !== "open" && reliesOnWallet && ((reservedCount > 0 && !isHandOver) || (hasUnexplainedSpend && m.hasTaskUpTo(counters.spentCount - 1)))) return this.#awaitPipeline();
     const yieldsToPipeline = isRanged && !isHandOver && pipeline.waitingCalls.size > 0 && pipeline.inFlight.size === 0 && preparation.earlierDeadlineMillis > m.nowMillis;
     return yieldsToPipeline ? { waitUntilMillis: preparation.earlierDeadlineMillis } : undefined;
   }
+
+  #awaitPipeline(): Reply {
+    if (this.m.tasks.size === 0) return failCall("earlierUnknown");
+    this.m.pipeline.waitingCalls.add(this.start.call);
+    return this.m.awaitTask();
+  }
+
+  /** Sends a filler that no other wallet signs. internal/walletstate/pipeline.go has the argument. */
+  async #sendFence(sequence: number): Promise<Reply> {
+    const [{ m }, { pipeline }] = [this, this.m];
+    const fields = { sequence: BigInt(sequence), payee: m.config.key.address, amount: 1n, reference: this.start.fenceReference, expiresAt: this.#defaultExpiry };
+    try {
+      pipeline.fence = await m.signPayment(fields, { isFiller: true });
+    } catch (signerError) {
+      return failCall("signer", { signerError });
+    }
+    pipeline.state = "fencing";
+    pipeline.inFlight.add(pipeline.fence);
+    startBackgroundTask(m, pipeline.fence, "submit");
+    return this.#awaitPipeline();
+  }
+
+  get #defaultExpiry(): number { return Math.floor((this.m.nowMillis + DEFAULT_LIFETIME_MILLIS) / 1000); }
 
   async #signNewPayment(): Promise<Reply> {
     const [{ m, start: { call, request, isHandOver, nonce } }, preparation] = [this, this.#preparation];
@@ -141,7 +190,7 @@ export class Purchase {
     if (obstacle) return obstacle;
     const [{ payee, amount, reference }, replaced] = [request, preparation.listReplaceable()];
     const fields = {
-      payee, amount, reference, expiresAt: request.expiresAt || Math.floor((m.nowMillis + DEFAULT_LIFETIME_MILLIS) / 1000),
+      payee, amount, reference, expiresAt: request.expiresAt || this.#defaultExpiry,
       sequence: BigInt(preparation.isRanged ? preparation.chooseMinSequence() : sequence),
       ...(preparation.isRanged && { ranged: { lastEpoch: preparation.lastEpoch, nonce, replaces: replaced.map(({ record }) => record.requestKey).join("") } }),
     };
@@ -156,6 +205,7 @@ export class Purchase {
     [this.#awaited, this.#submitted, this.#isNew, this.#isRepeat] = ["outcome", signed, true, false];
     startCallTask(m, call, signed);
     if (!preparation.isRanged) m.pipeline.inFlight.add(signed);
+    if (m.pipeline.state !== "open" && preparation.reliesOnWallet) m.pipeline.state = "closed";
     return {};
   }
 }

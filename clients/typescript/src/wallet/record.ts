@@ -70,9 +70,15 @@ export function getSaleKey({ payee, amount, minAmount, reference, expiresAt, las
   return lastEpoch ? `${key}/${expiresAt}/${lastEpoch}` : "";
 }
 
-export function getRecordKey({ signed, hasChosenAmount, isReusable }: PaymentRecord): string {
-  return getSaleKey({ ...signed, lastEpoch: signed.ranged?.lastEpoch, minAmount: hasChosenAmount ? 1n : undefined, isReusable });
+/** The minAmount is 1 for any minimum, which the record lacks. */
+export function getRecordRequest({ signed, hasChosenAmount, isReusable }: Pick<PaymentRecord, "signed" | "hasChosenAmount" | "isReusable">): PaymentRequest {
+  return { ...signed, lastEpoch: signed.ranged?.lastEpoch, minAmount: hasChosenAmount ? 1n : undefined, isReusable };
 }
+
+export const getRecordKey = (record: PaymentRecord) => getSaleKey(getRecordRequest(record));
+
+/** Reports whether the payer chooses the amount of request, and gateways list its payments. internal/walletstate/chosen_amount.go has the rule. */
+export const isSearchable = ({ minAmount, lastEpoch, isReusable, reference }: PaymentRequest) => Boolean(minAmount && lastEpoch && !isReusable && reference !== ZERO_REFERENCE);
 
 /** Restores the verified counters, and keeps the sequence number of trusted gateways as an assumption. */
 export function withdrawTrust(counters: Counters): Counters {

@@ -11,6 +11,7 @@ import { parseUint64 } from "../values.js";
 import { formatAuthorizedVoid } from "../void.js";
 import { findProvenPayment } from "../wait_request.js";
 import { type AccountProof, type AccountRead, NO_READ, type PaymentTask, type PaymentTaskEnded, type ProofTask } from "./events.js";
+import { getRecordRequest } from "./record.js";
 import { QUERY_TIMEOUT_MILLIS } from "./state.js";
 
 /** The time after which every gateway reflects a final payment. */
@@ -78,8 +79,8 @@ export class WalletRequests {
     }));
   }
 
-  /** Returns the amount of a proven payment that another device of the account has made for request. It ends like an account read. */
-  findPaidAmount(request: PaymentRequest, outerSignal?: AbortSignal): Promise<bigint | undefined> {
+  /** Returns the amount of a proven payment that the account has made for request. It ends like an account read. */
+  findPaidAmount(request: PaymentRequest, outerSignal: AbortSignal): Promise<bigint | undefined> {
     const isSought = ({ payer, amount, expiresAt, ranged }: Payment) =>
       payer === this.key.address && expiresAt === request.expiresAt && ranged?.lastEpoch === request.lastEpoch && acceptsAmount(request, amount);
     let emptyCount = 0;
@@ -107,7 +108,9 @@ export class WalletRequests {
 
   /** It never rejects. */
   async runPaymentTask(task: PaymentTask, signal: AbortSignal): Promise<TaskResult> {
-    const { kind, signed } = task;
+    const { signed } = task;
+    const paidAmount = task.checksAmount ? await this.findPaidAmount(getRecordRequest({ signed, hasChosenAmount: true }), signal) : undefined;
+    const kind = paidAmount !== undefined && paidAmount !== signed.amount ? "cancel" : task.kind;
     const paymentId = await computePaymentId(this.context.network.id, signed);
     if (task.graceMillis > 0) {
       const observed = await runWithTimeout(task.graceMillis, signal, (graceSignal) => this.#awaitOutcome(task, paymentId, ["unreachable", "forgotten"], graceSignal, { observedSubject: "payment" }));

@@ -55,9 +55,11 @@ export class WalletState {
   /** The latest payment of each request with a key. */
   readonly sales = new Map<string, Entry>();
   readonly tasks = new Map<number, { entry: Entry; kind: PaymentTaskKind; call: number }>();
+  /** The receivers of the results of the running searches, by task. */
+  readonly searches = new Map<number, (paidAmount?: bigint) => void>();
   readonly account = { isReading: false, isProving: false, latestRead: NO_READ as AccountRead, readDueMillis: 0, currentProofCount: 0 };
   /** internal/walletstate/pipeline.go says when an exact payment may follow an unresolved one. */
-  readonly pipeline = { isOpen: false, inFlight: new Set<Entry>(), waitingCalls: new Set<number>() };
+  readonly pipeline = { state: "closed" as "closed" | "ready" | "fencing" | "open", fence: undefined as Entry | undefined, inFlight: new Set<Entry>(), waitingCalls: new Set<number>() };
   refusedFillerExpiry = 0;
   hasWriteFailed = false;
   lastTaskId = 0;

@@ -1,7 +1,7 @@
 // Starts the wallet's tasks, and applies their results.
 import { ZERO_REFERENCE } from "../payment.js";
 import type { AccountProof, AccountRead, PaymentTask, PaymentTaskEnded, PaymentTaskKind, ProofTask } from "./events.js";
-import { getStatus, isBeingCancelled, isExpired, isUnresolved } from "./record.js";
+import { getRecordRequest, getStatus, isBeingCancelled, isExpired, isSearchable, isUnresolved } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, DEFAULT_LIFETIME_MILLIS, type Entry, QUERY_TIMEOUT_MILLIS, type WalletState } from "./state.js";
 
 /** The time that a shop has to submit a payment before a purchase cancels or replaces it. */
@@ -12,7 +12,7 @@ const MAX_FILLER_COUNT = 1024;
 
 export function startTask(m: WalletState, entry: Entry, kind: PaymentTaskKind, fields: Partial<PaymentTask>): void {
   const task: PaymentTask = {
-    kind, id: ++m.lastTaskId, call: 0, timeoutMillis: 0, graceMillis: 0, isReported: false, signed: entry.record.signed,
+    kind, id: ++m.lastTaskId, call: 0, timeoutMillis: 0, graceMillis: 0, isReported: false, checksAmount: false, signed: entry.record.signed,
     isExpired: isExpired(m.nowMillis - CERTIFICATION_TIMEOUT_MILLIS, entry.expiresAt), ...fields,
   };
   m.tasks.set(task.id, { entry, kind, call: task.call });
@@ -23,9 +23,10 @@ export function startTask(m: WalletState, entry: Entry, kind: PaymentTaskKind, f
 }
 
 /** Submits a pending payment for a caller, or continues its cancellation. */
-export function startCallTask(m: WalletState, call: number, entry: Entry): void {
+export function startCallTask(m: WalletState, call: number, entry: Entry, checksAmount = false): void {
   m.storeFlag(entry, "isSuspended", false);
-  startTask(m, entry, isBeingCancelled(entry.record) ? "cancel" : "submit", { call });
+  if (isBeingCancelled(entry.record)) startTask(m, entry, "cancel", { call });
+  else startTask(m, entry, "submit", { call, checksAmount });
 }
 
 export function startBackgroundTask(m: WalletState, entry: Entry, kind = chooseBackgroundTask(m, entry)): void {
@@ -34,8 +35,10 @@ export function startBackgroundTask(m: WalletState, entry: Entry, kind = chooseB
   else if (kind === "submit") [timeoutMillis, waitMillis] = [0, RESUBMISSION_WAIT_MILLIS];
   const graceMillis = getGraceMillis(m, entry);
   entry.awaitedUntilMillis = m.nowMillis + graceMillis + waitMillis;
-  startTask(m, entry, kind, { timeoutMillis, graceMillis, isReported: entry.isPending && !entry.record.isFiller });
+  startTask(m, entry, kind, { timeoutMillis, graceMillis, isReported: entry.isPending && !entry.record.isFiller, checksAmount: kind === "submit" && needsAmountCheck(entry) });
 }
+
+export const needsAmountCheck = (entry: Entry) => isSearchable(getRecordRequest(entry.record));
 
 export function getGraceMillis(m: WalletState, entry: Entry): number {
   return m.isAbandoned(entry) ? Math.max(HAND_OVER_GRACE_MILLIS - Math.abs(m.nowMillis - entry.record.handedOverAtMillis), 0) : 0;
@@ -135,7 +138,7 @@ export async function applyTaskEnd(m: WalletState, ended: PaymentTaskEnded): Pro
 
 function handleMissingOutcome(m: WalletState, entry: Entry, isForgotten: boolean): void {
   if (!isUnresolved(entry.record) || m.hasWriteFailed) return;
-  m.pipeline.isOpen = false;
+  m.pipeline.state = "closed";
   m.pipeline.inFlight.delete(entry);
   entry.isForgotten = isForgotten;
   const isAwaitedBy = (later: Entry) => later.callTaskCount > 0 && later.minSequence > Math.max(entry.minSequence, m.counters.spentCount);
@@ -148,7 +151,9 @@ function handleMissingOutcome(m: WalletState, entry: Entry, isForgotten: boolean
 }
 
 function recordPipelineSpend(m: WalletState, spender: Entry): void {
-  if (m.pipeline.inFlight.delete(spender) && !m.pipeline.isOpen) m.pipeline.isOpen = !m.hasTaskUpTo(spender.minSequence);
+  const [{ pipeline }, isInFlight] = [m, m.pipeline.inFlight.delete(spender)];
+  if (pipeline.state === "closed" && isInFlight && !m.hasTaskUpTo(spender.minSequence)) pipeline.state = "ready";
+  else if (pipeline.state === "fencing" && pipeline.fence!.record.state === "final" && !m.hasTaskUpTo(pipeline.fence!.minSequence)) pipeline.state = "open";
 }
 
 async function recordOutcome(m: WalletState, entry: Entry, { status, isVerified, epoch, reason, paidAtMillis }: PaymentTaskEnded): Promise<void> {
@@ -174,10 +179,10 @@ async function recordVoidOutcome(m: WalletState, entry: Entry, isFinal: boolean)
     const hasSameVoid = (open: Entry) => open.minSequence === entry.minSequence && open.expiresAt === entry.expiresAt && open.record.requestKey === entry.record.requestKey;
     if (!m.unresolved.some(hasSameVoid)) m.countOwnSpend(entry.minSequence);
   } else {
-    [m.account.readDueMillis, m.pipeline.isOpen] = [0, false];
+    [m.account.readDueMillis, m.pipeline.state] = [0, "closed"];
     m.pipeline.inFlight.clear();
     if (m.pipeline.waitingCalls.size > 0 && entry.record.reason === "conflict") proveClosed(m, entry, CERTIFICATION_TIMEOUT_MILLIS);
-    if (entry.record.isFiller) m.refusedFillerExpiry = Math.max(m.refusedFillerExpiry, entry.expiresAt);
+    if (entry.record.isFiller && entry !== m.pipeline.fence) m.refusedFillerExpiry = Math.max(m.refusedFillerExpiry, entry.expiresAt);
   }
   m.addWrite(entry.record);
   await fillGaps(m);

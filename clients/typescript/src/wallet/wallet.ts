@@ -4,7 +4,7 @@ import { runCertifiedCall } from "../certified_call.js";
 import type { WaitOptions } from "../client.js";
 import { OutcomeUnknownError, RefusedError } from "../errors.js";
 import { KEY_RECORD_TYPES, createKeyRecord, setRecoveryAccount } from "../key_records.js";
-import { type Key, type SignedPayment, ZERO_REFERENCE, acceptsAmount } from "../payment.js";
+import { type Key, type SignedPayment, acceptsAmount } from "../payment.js";
 import { checkLastEpoch } from "../ranged.js";
 import type { PaymentRequest } from "../request.js";
 import type { Result, SubmissionContext } from "../submission.js";
@@ -13,7 +13,7 @@ import type { Reply, StartCall, StartPurchase } from "./events.js";
 import { describeFailure } from "./failures.js";
 import { WalletHost } from "./host.js";
 import { Machine } from "./machine.js";
-import { type PaymentRecord, getSaleKey, getStatus } from "./record.js";
+import { type PaymentRecord, getStatus } from "./record.js";
 import { type Settlement, WalletRequests } from "./requests.js";
 import { type WalletStorage, formatHeader, parseLines } from "./storage.js";
 
@@ -148,16 +148,9 @@ export class Wallet {
     }
   }
 
-  /** The ledger settles each chosen amount separately, and so answers only the amount that another device has paid with "duplicate". */
-  async #adoptPaidAmount(request: PaymentRequest, { signal }: WaitOptions): Promise<PaymentRequest> {
-    const { minAmount, lastEpoch, isReusable, reference } = request;
-    if (minAmount === undefined || lastEpoch === undefined || isReusable || reference === ZERO_REFERENCE || this.host.machine.sales.has(getSaleKey(request))) return request;
-    return { ...request, amount: (await this.host.requests.findPaidAmount(request, signal)) ?? request.amount };
-  }
-
   async #runPurchase(request: PaymentRequest, isHandOver: boolean, options: WaitOptions) {
-    const adopted = await this.#adoptPaidAmount(normalizeRequest(request), options);
-    let purchase: Omit<StartPurchase, "call" | "nonce"> = { type: "purchase", request: adopted, isHandOver, isConfirmedUnpaid: false, confirmedSubmitted: [] };
+    const fenceReference = encodeHex(crypto.getRandomValues(new Uint8Array(16)));
+    let purchase: Omit<StartPurchase, "call" | "nonce"> = { type: "purchase", request: normalizeRequest(request), fenceReference, isHandOver, isConfirmedUnpaid: false, confirmedSubmitted: [] };
     return this.#runCall((call) => ({ ...purchase, call, nonce: crypto.getRandomValues(new Uint16Array(1))[0]! }), options, async ({ failure, uncancelled = [] }) => {
       if (failure === "unconfirmed" && (await this.options.confirmUnpaid?.(request)) === true) purchase = { ...purchase, isConfirmedUnpaid: true };
       else if (failure === "submissionUnconfirmed" && (await this.options.confirmSubmitted?.(uncancelled.map(({ signed }) => signed))) === true) {

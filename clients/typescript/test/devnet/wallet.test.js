@@ -47,7 +47,7 @@ test("concurrent purchases of both kinds are paid once, also after a restart and
   await wallet.close();
   assert.equal(await fetchDebit(key), 100n);
   const { records } = parseLines(storage.lines, storage.lines[0]);
-  assert.deepEqual([template.expiresAt, template.expiresAt + 1].map((cutoff) => compactRecords(records, cutoff).filter(({ state }) => state === "final").length), [100, 0]);
+  assert.deepEqual([template.expiresAt, template.expiresAt + 1].map((cutoff) => compactRecords(records, cutoff).filter(({ state, isFiller }) => state === "final" && !isFiller).length), [100, 0]);
   await assert.rejects(client.openWallet({ key: shop, storage }), /expected/);
 });
 
@@ -65,6 +65,18 @@ test("a second device pays a ranged request once, and asks before an exact one",
   await second.sendPayment(exact, options);
   await Promise.all([first.close(), second.close()]);
   assert.equal(await fetchDebit(key), 550n);
+});
+
+test("a pending tip is cancelled once another device has paid the request", async () => {
+  const [key, request] = [await createKey(), { ...(await createRequest(400n, true)), minAmount: 350n }];
+  const [first, second] = await Promise.all([0, 1].map(() => client.openWallet({ key, storage: createStorage() })));
+  await first.signPayment(request, options);
+  await second.sendPayment({ ...request, amount: 350n }, options);
+  await fetchDebit(key); // Every gateway lists the payment once it is certified.
+  assert.deepEqual((await first.resumePayments(options)).map(({ error }) => error?.name), ["RefusedError"]);
+  assert.equal((await first.sendPayment(request, options)).status, "duplicate");
+  await Promise.all([first.close(), second.close()]);
+  assert.equal(await fetchDebit(key), 350n);
 });
 
 test("a second device that chooses another tip pays nothing", async () => {

@@ -17,6 +17,7 @@ const SEED_COUNT = process.env.TRACE_SEEDS ?? "20";
 function normalizeValue(value) {
   return JSON.parse(JSON.stringify(value, (name, field) => {
     if (name === "signed" && typeof field?.amount === "bigint") return JSON.parse(formatPayment(field));
+    if (typeof field === "bigint") return Number(field);
     if (name === "uncancelled") return field.length > 0 ? field.map((element) => element.paymentId ?? element) : undefined;
     return name === "requestKey" || name === "payment_id" ? undefined : field || undefined;
   }));
@@ -27,8 +28,8 @@ async function convertRecord(fields) {
   return { ...record, requestKey: record.signed.ranged ? await computeRequestKey(record.signed, record.signed.ranged) : "" };
 }
 
-function convertEvent({ request, ...event }) {
-  return { ...event, request: request && { ...request, amount: BigInt(request.amount), minAmount: BigInt(request.minAmount) || undefined, lastEpoch: request.lastEpoch || undefined } };
+function convertEvent({ request, paidAmount = 0, ...event }) {
+  return { ...event, paidAmount: BigInt(paidAmount) || undefined, request: request && { ...request, amount: BigInt(request.amount), minAmount: BigInt(request.minAmount) || undefined, lastEpoch: request.lastEpoch || undefined } };
 }
 
 test("the wallet takes the steps of the Go wallet", async (context) => {

@@ -2,7 +2,7 @@ import { failCall } from "./events.js";
 import { Purchase } from "./purchase.js";
 import { isExpired } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, WalletState } from "./state.js";
-import { applyAccountProof, applyAccountRead, applyTaskEnd, discardEntry, fillGaps, proveAssumedCoins, proveClosed, startBackgroundTask, startCallTask } from "./tasks.js";
+import { applyAccountProof, applyAccountRead, applyTaskEnd, discardEntry, fillGaps, needsAmountCheck, proveAssumedCoins, proveClosed, startBackgroundTask, startCallTask } from "./tasks.js";
 export class Machine extends WalletState {
     #calls = new Map();
     async applyEvent(nowMillis, event) {
@@ -19,7 +19,7 @@ export class Machine extends WalletState {
             }
             case "resume":
                 for (const pending of this.listPending())
-                    startCallTask(this, event.call, pending);
+                    startCallTask(this, event.call, pending, needsAmountCheck(pending));
                 return this.#resolveCoins(event.call);
             case "cancel":
                 if (!this.#requirePending(event.ids))
@@ -41,6 +41,9 @@ export class Machine extends WalletState {
             case "paymentTaskEnded": return applyTaskEnd(this, event);
             case "accountReadEnded": return applyAccountRead(this, event);
             case "accountProofEnded": return applyAccountProof(this, event);
+            case "amountSearchEnded":
+                this.searches.get(event.task)(event.paidAmount);
+                return void this.searches.delete(event.task);
             case "writeFailed": this.hasWriteFailed = true;
         }
     }

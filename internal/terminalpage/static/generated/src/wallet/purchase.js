@@ -1,9 +1,10 @@
 import { failCall } from "./events.js";
 import { Preparation } from "./preparation.js";
-import { getStatus, isExpired } from "./record.js";
-import { CERTIFICATION_TIMEOUT_MILLIS, DEFAULT_LIFETIME_MILLIS } from "./state.js";
+import { getStatus, isExpired, isSearchable } from "./record.js";
+import { CERTIFICATION_TIMEOUT_MILLIS, DEFAULT_LIFETIME_MILLIS, QUERY_TIMEOUT_MILLIS } from "./state.js";
 import { proveClosed, startBackgroundTask, startCallTask, startTask } from "./tasks.js";
 export const MAX_PENDING_COUNT = 1 << 14;
+const MIN_FENCE_CALL_COUNT = 3;
 export class Purchase {
     m;
     start;
@@ -14,6 +15,7 @@ export class Purchase {
     #isNew = false;
     #isRepeat = false;
     #hasRepeatedStages = false;
+    #search;
     constructor(m, start) {
         this.m = m;
         this.start = start;
@@ -21,12 +23,15 @@ export class Purchase {
         const [sale, { pipeline }] = [m.sales.get(this.#preparation.saleKey), m];
         if (sale && (sale.record.state === "refused" || isExpired(m.nowMillis, sale.expiresAt)))
             this.#replaceable = sale;
-        pipeline.isOpen &&= pipeline.inFlight.size + pipeline.waitingCalls.size > 0;
+        if (pipeline.inFlight.size + pipeline.waitingCalls.size === 0)
+            pipeline.state = "closed";
+    }
+    #hasLedgerRequest(sale) {
+        const [{ request }, { signed }] = [this.start, sale.record];
+        return sale.isRanged && sale.lastEpoch === request.lastEpoch && ["payee", "amount", "reference", "expiresAt"].every((name) => signed[name] === request[name]);
     }
     #canReplace(sale) {
-        const [{ request, isHandOver }, { signed }] = [this.start, sale.record];
-        const isSettledByLedger = sale.isRanged && sale.lastEpoch === request.lastEpoch && ["payee", "amount", "reference", "expiresAt"].every((name) => signed[name] === request[name]);
-        return sale.record.state === "refused" && !sale.record.isCancelledByPayer && !isSettledByLedger && (isHandOver || this.#replaceable === sale);
+        return sale.record.state === "refused" && !sale.record.isCancelledByPayer && !this.#hasLedgerRequest(sale) && (this.start.isHandOver || this.#replaceable === sale);
     }
     async advanceCall(isInterrupted) {
         const [{ m, start: { call, isHandOver } }, preparation] = [this, this.#preparation];
@@ -42,6 +47,8 @@ export class Purchase {
             sale = undefined;
         if (isInterrupted)
             return sale && !isHandOver ? { isDone: true, record: sale.record, isRepeat: true } : failCall(wasWaiting ? "earlierUnknown" : "interrupted");
+        if (sale?.record.state === "refused" && this.#advanceSearch())
+            return m.awaitTask();
         if (sale && !sale.isPending)
             return this.#repeatOutcome(sale);
         if (m.hasWriteFailed && !sale)
@@ -50,9 +57,12 @@ export class Purchase {
             [preparation.stage, preparation.existing] = ["start", sale];
         if (sale && !isHandOver)
             m.storeFlag(sale, "isSuperseded", false);
-        const reply = await preparation.advanceStages();
+        const isSearching = this.#advanceSearch();
+        const reply = (await preparation.advanceStages()) ?? (isSearching ? m.awaitTask() : undefined);
         if (reply || !sale)
             return reply ?? this.#signNewPayment();
+        if (this.#search === "paid" && !this.#hasLedgerRequest(sale))
+            return this.#cancelSecondPayment(sale);
         if (isHandOver && !preparation.isUsableByShop(sale))
             return failCall("outcomeUnknown", { record: sale.record });
         if (preparation.lacksCheckpoint)
@@ -63,6 +73,21 @@ export class Purchase {
         }
         [this.#awaited, this.#submitted, this.#isRepeat] = ["outcome", sale, sale.callTaskCount > 0];
         startCallTask(m, call, sale);
+        return {};
+    }
+    #advanceSearch() {
+        const { m, start } = this;
+        if (this.#search || !isSearchable(start.request))
+            return this.#search === "running";
+        this.#search = "running";
+        m.actions.tasks.push({ kind: "searchAmount", id: ++m.lastTaskId, timeoutMillis: QUERY_TIMEOUT_MILLIS, request: start.request });
+        m.searches.set(m.lastTaskId, (amount) => ([this.#search, start.request] = amount ? ["paid", { ...start.request, amount }] : ["unpaid", start.request]));
+        return true;
+    }
+    #cancelSecondPayment(sale) {
+        this.m.storeFlag(sale, "isSuperseded", true);
+        [this.#awaited, this.#submitted, this.#replaceable, this.#isRepeat] = ["outcome", sale, sale, false];
+        startTask(this.m, sale, "cancel", { call: this.start.call });
         return {};
     }
     #repeatOutcome(sale) {
@@ -137,15 +162,34 @@ export class Purchase {
             return m.findWait((open) => uncancelled.includes(open)) ?? failCall("submissionUnconfirmed", { uncancelled: uncancelled.map(({ record }) => record) });
         if (reservedCount >= MAX_PENDING_COUNT)
             return failCall("full");
-        if (!pipeline.isOpen && reliesOnWallet && ((reservedCount > 0 && !isHandOver) || (hasUnexplainedSpend && m.hasTaskUpTo(counters.spentCount - 1)))) {
-            if (m.tasks.size === 0)
-                return failCall("earlierUnknown");
-            pipeline.waitingCalls.add(this.start.call);
-            return m.awaitTask();
-        }
+        if (pipeline.state === "ready" && reliesOnWallet && !isHandOver && (reservedCount > 0 || pipeline.waitingCalls.size + 1 >= MIN_FENCE_CALL_COUNT))
+            return this.#sendFence(sequence);
+        if (pipeline.state !== "open" && reliesOnWallet && ((reservedCount > 0 && !isHandOver) || (hasUnexplainedSpend && m.hasTaskUpTo(counters.spentCount - 1))))
+            return this.#awaitPipeline();
         const yieldsToPipeline = isRanged && !isHandOver && pipeline.waitingCalls.size > 0 && pipeline.inFlight.size === 0 && preparation.earlierDeadlineMillis > m.nowMillis;
         return yieldsToPipeline ? { waitUntilMillis: preparation.earlierDeadlineMillis } : undefined;
     }
+    #awaitPipeline() {
+        if (this.m.tasks.size === 0)
+            return failCall("earlierUnknown");
+        this.m.pipeline.waitingCalls.add(this.start.call);
+        return this.m.awaitTask();
+    }
+    async #sendFence(sequence) {
+        const [{ m }, { pipeline }] = [this, this.m];
+        const fields = { sequence: BigInt(sequence), payee: m.config.key.address, amount: 1n, reference: this.start.fenceReference, expiresAt: this.#defaultExpiry };
+        try {
+            pipeline.fence = await m.signPayment(fields, { isFiller: true });
+        }
+        catch (signerError) {
+            return failCall("signer", { signerError });
+        }
+        pipeline.state = "fencing";
+        pipeline.inFlight.add(pipeline.fence);
+        startBackgroundTask(m, pipeline.fence, "submit");
+        return this.#awaitPipeline();
+    }
+    get #defaultExpiry() { return Math.floor((this.m.nowMillis + DEFAULT_LIFETIME_MILLIS) / 1000); }
     async #signNewPayment() {
         const [{ m, start: { call, request, isHandOver, nonce } }, preparation] = [this, this.#preparation];
         const { sequence } = m.findFreeSequence();
@@ -154,7 +198,7 @@ export class Purchase {
             return obstacle;
         const [{ payee, amount, reference }, replaced] = [request, preparation.listReplaceable()];
         const fields = {
-            payee, amount, reference, expiresAt: request.expiresAt || Math.floor((m.nowMillis + DEFAULT_LIFETIME_MILLIS) / 1000),
+            payee, amount, reference, expiresAt: request.expiresAt || this.#defaultExpiry,
             sequence: BigInt(preparation.isRanged ? preparation.chooseMinSequence() : sequence),
             ...(preparation.isRanged && { ranged: { lastEpoch: preparation.lastEpoch, nonce, replaces: replaced.map(({ record }) => record.requestKey).join("") } }),
         };
@@ -173,6 +217,8 @@ export class Purchase {
         startCallTask(m, call, signed);
         if (!preparation.isRanged)
             m.pipeline.inFlight.add(signed);
+        if (m.pipeline.state !== "open" && preparation.reliesOnWallet)
+            m.pipeline.state = "closed";
         return {};
     }
 }

@@ -20,9 +20,11 @@ export function getSaleKey({ payee, amount, minAmount, reference, expiresAt, las
         return key;
     return lastEpoch ? `${key}/${expiresAt}/${lastEpoch}` : "";
 }
-export function getRecordKey({ signed, hasChosenAmount, isReusable }) {
-    return getSaleKey({ ...signed, lastEpoch: signed.ranged?.lastEpoch, minAmount: hasChosenAmount ? 1n : undefined, isReusable });
+export function getRecordRequest({ signed, hasChosenAmount, isReusable }) {
+    return { ...signed, lastEpoch: signed.ranged?.lastEpoch, minAmount: hasChosenAmount ? 1n : undefined, isReusable };
 }
+export const getRecordKey = (record) => getSaleKey(getRecordRequest(record));
+export const isSearchable = ({ minAmount, lastEpoch, isReusable, reference }) => Boolean(minAmount && lastEpoch && !isReusable && reference !== ZERO_REFERENCE);
 export function withdrawTrust(counters) {
     const spentCount = counters.spentCount - counters.trustedSpendCount;
     return {

@@ -9,6 +9,7 @@ import { parseUint64 } from "../values.js";
 import { formatAuthorizedVoid } from "../void.js";
 import { findProvenPayment } from "../wait_request.js";
 import { NO_READ } from "./events.js";
+import { getRecordRequest } from "./record.js";
 import { QUERY_TIMEOUT_MILLIS } from "./state.js";
 const MAX_ACCOUNT_AGE_MILLIS = 1000;
 const ARCHIVE_TIMEOUT_MILLIS = 1500;
@@ -90,7 +91,9 @@ export class WalletRequests {
         return proven;
     }
     async runPaymentTask(task, signal) {
-        const { kind, signed } = task;
+        const { signed } = task;
+        const paidAmount = task.checksAmount ? await this.findPaidAmount(getRecordRequest({ signed, hasChosenAmount: true }), signal) : undefined;
+        const kind = paidAmount !== undefined && paidAmount !== signed.amount ? "cancel" : task.kind;
         const paymentId = await computePaymentId(this.context.network.id, signed);
         if (task.graceMillis > 0) {
             const observed = await runWithTimeout(task.graceMillis, signal, (graceSignal) => this.#awaitOutcome(task, paymentId, ["unreachable", "forgotten"], graceSignal, { observedSubject: "payment" }));

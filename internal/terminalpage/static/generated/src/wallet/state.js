@@ -34,8 +34,9 @@ export class WalletState {
     unresolved = [];
     sales = new Map();
     tasks = new Map();
+    searches = new Map();
     account = { isReading: false, isProving: false, latestRead: NO_READ, readDueMillis: 0, currentProofCount: 0 };
-    pipeline = { isOpen: false, inFlight: new Set(), waitingCalls: new Set() };
+    pipeline = { state: "closed", fence: undefined, inFlight: new Set(), waitingCalls: new Set() };
     refusedFillerExpiry = 0;
     hasWriteFailed = false;
     lastTaskId = 0;

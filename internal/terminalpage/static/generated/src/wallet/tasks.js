@@ -1,5 +1,5 @@
 import { ZERO_REFERENCE } from "../payment.js";
-import { getStatus, isBeingCancelled, isExpired, isUnresolved } from "./record.js";
+import { getRecordRequest, getStatus, isBeingCancelled, isExpired, isSearchable, isUnresolved } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, DEFAULT_LIFETIME_MILLIS, QUERY_TIMEOUT_MILLIS } from "./state.js";
 export const HAND_OVER_GRACE_MILLIS = 1000;
 export const CANCELLATION_TIMEOUT_MILLIS = 3000;
@@ -7,7 +7,7 @@ const RESUBMISSION_WAIT_MILLIS = 1000;
 const MAX_FILLER_COUNT = 1024;
 export function startTask(m, entry, kind, fields) {
     const task = {
-        kind, id: ++m.lastTaskId, call: 0, timeoutMillis: 0, graceMillis: 0, isReported: false, signed: entry.record.signed,
+        kind, id: ++m.lastTaskId, call: 0, timeoutMillis: 0, graceMillis: 0, isReported: false, checksAmount: false, signed: entry.record.signed,
         isExpired: isExpired(m.nowMillis - CERTIFICATION_TIMEOUT_MILLIS, entry.expiresAt), ...fields,
     };
     m.tasks.set(task.id, { entry, kind, call: task.call });
@@ -18,9 +18,12 @@ export function startTask(m, entry, kind, fields) {
     else if (kind === "cancel")
         m.storeFlag(entry, "isSuperseded", true);
 }
-export function startCallTask(m, call, entry) {
+export function startCallTask(m, call, entry, checksAmount = false) {
     m.storeFlag(entry, "isSuspended", false);
-    startTask(m, entry, isBeingCancelled(entry.record) ? "cancel" : "submit", { call });
+    if (isBeingCancelled(entry.record))
+        startTask(m, entry, "cancel", { call });
+    else
+        startTask(m, entry, "submit", { call, checksAmount });
 }
 export function startBackgroundTask(m, entry, kind = chooseBackgroundTask(m, entry)) {
     let [timeoutMillis, waitMillis] = [QUERY_TIMEOUT_MILLIS, QUERY_TIMEOUT_MILLIS];
@@ -30,8 +33,9 @@ export function startBackgroundTask(m, entry, kind = chooseBackgroundTask(m, ent
         [timeoutMillis, waitMillis] = [0, RESUBMISSION_WAIT_MILLIS];
     const graceMillis = getGraceMillis(m, entry);
     entry.awaitedUntilMillis = m.nowMillis + graceMillis + waitMillis;
-    startTask(m, entry, kind, { timeoutMillis, graceMillis, isReported: entry.isPending && !entry.record.isFiller });
+    startTask(m, entry, kind, { timeoutMillis, graceMillis, isReported: entry.isPending && !entry.record.isFiller, checksAmount: kind === "submit" && needsAmountCheck(entry) });
 }
+export const needsAmountCheck = (entry) => isSearchable(getRecordRequest(entry.record));
 export function getGraceMillis(m, entry) {
     return m.isAbandoned(entry) ? Math.max(HAND_OVER_GRACE_MILLIS - Math.abs(m.nowMillis - entry.record.handedOverAtMillis), 0) : 0;
 }
@@ -130,7 +134,7 @@ export async function applyTaskEnd(m, ended) {
 function handleMissingOutcome(m, entry, isForgotten) {
     if (!isUnresolved(entry.record) || m.hasWriteFailed)
         return;
-    m.pipeline.isOpen = false;
+    m.pipeline.state = "closed";
     m.pipeline.inFlight.delete(entry);
     entry.isForgotten = isForgotten;
     const isAwaitedBy = (later) => later.callTaskCount > 0 && later.minSequence > Math.max(entry.minSequence, m.counters.spentCount);
@@ -144,8 +148,11 @@ function handleMissingOutcome(m, entry, isForgotten) {
     }
 }
 function recordPipelineSpend(m, spender) {
-    if (m.pipeline.inFlight.delete(spender) && !m.pipeline.isOpen)
-        m.pipeline.isOpen = !m.hasTaskUpTo(spender.minSequence);
+    const [{ pipeline }, isInFlight] = [m, m.pipeline.inFlight.delete(spender)];
+    if (pipeline.state === "closed" && isInFlight && !m.hasTaskUpTo(spender.minSequence))
+        pipeline.state = "ready";
+    else if (pipeline.state === "fencing" && pipeline.fence.record.state === "final" && !m.hasTaskUpTo(pipeline.fence.minSequence))
+        pipeline.state = "open";
 }
 async function recordOutcome(m, entry, { status, isVerified, epoch, reason, paidAtMillis }) {
     const wasPending = entry.isPending;
@@ -177,11 +184,11 @@ async function recordVoidOutcome(m, entry, isFinal) {
             m.countOwnSpend(entry.minSequence);
     }
     else {
-        [m.account.readDueMillis, m.pipeline.isOpen] = [0, false];
+        [m.account.readDueMillis, m.pipeline.state] = [0, "closed"];
         m.pipeline.inFlight.clear();
         if (m.pipeline.waitingCalls.size > 0 && entry.record.reason === "conflict")
             proveClosed(m, entry, CERTIFICATION_TIMEOUT_MILLIS);
-        if (entry.record.isFiller)
+        if (entry.record.isFiller && entry !== m.pipeline.fence)
             m.refusedFillerExpiry = Math.max(m.refusedFillerExpiry, entry.expiresAt);
     }
     m.addWrite(entry.record);

@@ -3,13 +3,13 @@ import { decodeHex, encodeHex } from "../bytes.js";
 import { runCertifiedCall } from "../certified_call.js";
 import { OutcomeUnknownError, RefusedError } from "../errors.js";
 import { KEY_RECORD_TYPES, createKeyRecord, setRecoveryAccount } from "../key_records.js";
-import { ZERO_REFERENCE, acceptsAmount } from "../payment.js";
+import { acceptsAmount } from "../payment.js";
 import { checkLastEpoch } from "../ranged.js";
 import { checkExpiry, checkUint64 } from "../values.js";
 import { describeFailure } from "./failures.js";
 import { WalletHost } from "./host.js";
 import { Machine } from "./machine.js";
-import { getSaleKey, getStatus } from "./record.js";
+import { getStatus } from "./record.js";
 import { WalletRequests } from "./requests.js";
 import { formatHeader, parseLines } from "./storage.js";
 const MIN_RETENTION_MILLIS = 31 * 24 * 3600_000;
@@ -103,15 +103,9 @@ export class Wallet {
                 throw describeFailure(ended.reply.failure, ended.reply, this.host.writeError);
         }
     }
-    async #adoptPaidAmount(request, { signal }) {
-        const { minAmount, lastEpoch, isReusable, reference } = request;
-        if (minAmount === undefined || lastEpoch === undefined || isReusable || reference === ZERO_REFERENCE || this.host.machine.sales.has(getSaleKey(request)))
-            return request;
-        return { ...request, amount: (await this.host.requests.findPaidAmount(request, signal)) ?? request.amount };
-    }
     async #runPurchase(request, isHandOver, options) {
-        const adopted = await this.#adoptPaidAmount(normalizeRequest(request), options);
-        let purchase = { type: "purchase", request: adopted, isHandOver, isConfirmedUnpaid: false, confirmedSubmitted: [] };
+        const fenceReference = encodeHex(crypto.getRandomValues(new Uint8Array(16)));
+        let purchase = { type: "purchase", request: normalizeRequest(request), fenceReference, isHandOver, isConfirmedUnpaid: false, confirmedSubmitted: [] };
         return this.#runCall((call) => ({ ...purchase, call, nonce: crypto.getRandomValues(new Uint16Array(1))[0] }), options, async ({ failure, uncancelled = [] }) => {
             if (failure === "unconfirmed" && (await this.options.confirmUnpaid?.(request)) === true)
                 purchase = { ...purchase, isConfirmedUnpaid: true };

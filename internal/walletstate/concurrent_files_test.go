@@ -1,0 +1,104 @@
+package walletstate
+
+// These scenarios run two files on the same requests. TestWriteTraces adds them to the traces of the TypeScript wallet.
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/payment"
+)
+
+func (l *ledgerModel) findPaidAmount(request payment.Request) uint64 {
+	for _, spend := range l.spends {
+		if spend.Payee == request.Payee {
+			return spend.Amount
+		}
+	}
+	return 0
+}
+
+// runAllUntilIdle runs one task of each device in each round, in a random order.
+func (m *model) runAllUntilIdle() {
+	for stepCount := 0; ; stepCount++ {
+		busy := slices.DeleteFunc(slices.Clone(m.devices), func(device *modelDevice) bool { return len(device.tasks)+len(device.calls) == 0 })
+		if len(busy) == 0 {
+			return
+		}
+		require.Less(m.t, stepCount, 10_000, "the tasks never end")
+		for _, index := range m.random.Perm(len(busy)) {
+			m.runTask(busy[index])
+		}
+	}
+}
+
+// runConcurrentLists starts one list on each device. Each call polls in the order of its start, so the first payments are identical.
+func (m *model) runConcurrentLists() {
+	for range 2 + m.random.IntN(20) {
+		m.newRequest(2, false)
+	}
+	for _, device := range m.devices {
+		m.random.Shuffle(len(m.requests)-1, func(first, second int) {
+			m.requests[1+first], m.requests[1+second] = m.requests[1+second], m.requests[1+first]
+		})
+		for _, request := range m.requests {
+			m.startPurchase(device, StartPurchase{Request: request})
+		}
+	}
+	m.runAllUntilIdle()
+	m.checkLedger()
+}
+
+// runChosenAmounts lets one device pay each request between two calls of the other one, which choose other amounts.
+func (m *model) runChosenAmounts() {
+	first, second := m.devices[0], m.devices[1]
+	for range 8 {
+		request := m.newRequest(chooseElement[uint64](m.random, 4, unfundedAmount), true)
+		request.MinAmount, request.Reference, request.LastEpoch = 2, payment.Reference{1}, m.getEpoch()+100
+		m.startPurchase(first, StartPurchase{Request: request, IsHandOver: m.random.IntN(2) == 0})
+		for losesSubmission := m.random.IntN(2) == 0; len(first.calls) > 0; m.runTask(first) {
+			if losesSubmission && slices.ContainsFunc(first.tasks, func(task Task) bool { return task.Call != 0 }) {
+				m.openFile(first, false)
+			}
+		}
+		request.Amount = 3
+		m.startPurchase(second, StartPurchase{Request: request})
+		m.runUntilIdle(second)
+		m.now = m.now.Add(3 * time.Second)
+		for _, pending := range first.machine.ListPending() {
+			m.mayCancel[pending.Signed.Payment] = true
+		}
+		switch request.Amount = chooseElement[uint64](m.random, 4, 5, unfundedAmount); m.random.IntN(3) {
+		case 0:
+			m.startResumption(first)
+		case 1:
+			m.startPurchase(first, StartPurchase{Request: m.newRequest(2, false), IsConfirmedUnpaid: true})
+		default:
+			m.startPurchase(first, StartPurchase{Request: request, IsHandOver: m.random.IntN(2) == 0})
+			m.runUntilIdle(first)
+			require.Equal(m.t, m.findPaidAmount(request), first.lastReply.Record.Signed.Amount)
+		}
+		m.runUntilIdle(first)
+		m.checkLedger()
+	}
+}
+
+func runScenario(t *testing.T, scenario func(*model)) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { scenario(newModel(t, modelCase{2, false}, seed, nil)) })
+	}
+}
+
+// KB1500
+func TestFilesThatStartTogetherPayEachRequestOnce(t *testing.T) {
+	runScenario(t, (*model).runConcurrentLists)
+}
+
+// KB1502
+func TestFilesPayOneChosenAmountAfterAnyAttempt(t *testing.T) {
+	runScenario(t, (*model).runChosenAmounts)
+}
