@@ -33,6 +33,16 @@ func (m *model) runAllUntilIdle() {
 		for _, index := range m.random.Perm(len(busy)) {
 			m.runTask(busy[index])
 		}
+		for range 4 {
+			m.deliverNextSubmission(chooseElement(m.random, busy...))
+		}
+	}
+}
+
+// deliverNextSubmission lets the device's payment win the next coin before its task ends.
+func (m *model) deliverNextSubmission(device *modelDevice) {
+	if index := slices.IndexFunc(device.tasks, func(task Task) bool { return task.Kind == TaskSubmit && task.Signed.Sequence == uint64(len(m.spends)) }); index >= 0 {
+		m.sendEntry(device.tasks[index].Signed.Payment)
 	}
 }
 
