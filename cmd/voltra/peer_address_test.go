@@ -121,27 +121,34 @@ func TestLostHostsAreReplacedAtOtherAddressesWithoutAQuorum(t *testing.T) {
 	}
 }
 
-// KB1405.
+// KB1405. The members still answer the old peer ID until the next change, so each case learns the new one in another way.
 func TestExpelledKeyIsAdmittedAgain(t *testing.T) {
 	t.Parallel()
 	const expelled, leaving = 6, 5
-	f := newMembershipFixture(startFastNetwork(t, 7))
-	f.passMotion(f.keyPaths[:f.Genesis.Parameters.Quorum], "expel", fmt.Sprint(expelled))
-	f.waitUntilUnseated(expelled, 1)
-	f.KillValidators(expelled)
-	f.applyOperation(f.keyPaths[leaving], "leave")
-	f.waitUntilUnseated(leaving, 2)
+	for name, missesAChange := range map[string]bool{"at once": false, "after a further change": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newMembershipFixture(startFastNetwork(t, 7))
+			validator, requestPath := f.GetManifest().Validators[expelled], f.getPath("request.json")
+			f.passMotion(f.keyPaths[:f.Genesis.Parameters.Quorum], "expel", fmt.Sprint(expelled))
+			f.waitUntilUnseated(expelled, 1)
+			editConfigFile(t, validator.ConfigPath, func(edited *config.Config) { edited.Transport.JoinURLs = f.urls[:1] })
+			if missesAChange {
+				f.KillValidators(expelled)
+				f.applyOperation(f.keyPaths[leaving], "leave")
+				f.waitUntilUnseated(leaving, 2)
+				require.NoError(t, f.StartValidators(expelled))
+			}
 
-	validator, requestPath := f.GetManifest().Validators[expelled], f.getPath("request.json")
-	editConfigFile(t, validator.ConfigPath, func(edited *config.Config) { edited.Transport.JoinURLs = f.urls[:1] })
-	descriptor, err := json.Marshal(f.Genesis.Validators[expelled])
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(validator.ConfigPath), descriptorFileName), descriptor, 0o600))
-	result := runVoltra(t, "validator", "join", "--config", validator.ConfigPath, "--output", requestPath, "--operator-key", deriveWalletKey(9).GetAddress().String())
-	require.Zero(t, result.exitCode, result.stderr)
-	require.NoError(t, f.StartValidators(expelled))
-	f.passMotion(f.keyPaths[:4], "admit", requestPath)
-	f.waitUntilVoting(expelled)
+			descriptor, err := json.Marshal(f.Genesis.Validators[expelled])
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(validator.ConfigPath), descriptorFileName), descriptor, 0o600))
+			result := runVoltra(t, "validator", "join", "--config", validator.ConfigPath, "--output", requestPath, "--operator-key", deriveWalletKey(9).GetAddress().String())
+			require.Zero(t, result.exitCode, result.stderr)
+			f.passMotion(f.keyPaths[:4], "admit", requestPath)
+			f.waitUntilVoting(expelled)
+		})
+	}
 }
 
 // KB1418.

@@ -3,6 +3,7 @@ package governance
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/wire"
@@ -86,7 +87,12 @@ func (s *State) admitCandidate(number uint64, descriptor *Descriptor) error {
 	if descriptor.SeatID != NewSeatID {
 		return fmt.Errorf("it replaces the keys of seat %d, expected one for a new seat", descriptor.SeatID)
 	}
+	retired := s.Retired
+	if s.Current.ProtocolVersion >= wire.Version10 { // A key that has lost its seat can return at once, with a new peer ID.
+		s.Retired = slices.DeleteFunc(slices.Clone(retired), func(peer membership.Validator) bool { return peer.PublicKey == descriptor.PublicKey })
+	}
 	if err := s.addCandidate(number, descriptor, s.NextSeatID); err != nil {
+		s.Retired = retired
 		return err
 	}
 	s.NextSeatID++

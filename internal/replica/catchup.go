@@ -12,26 +12,18 @@ import (
 // This file connects package catchup.
 
 func (r *Replica) newDownloader(now time.Time) *catchup.Downloader {
-	config, isFaultyNonMember := &r.config, map[protocol.ValidatorIndex]bool{}
+	config := &r.config
 	return catchup.NewDownloader(now, catchup.Config{
 		Genesis: config.Genesis, Membership: config.Membership, Members: r.members, Self: config.Self, Cache: config.Cache,
 		GetKeyring: r.getKeyring,
 		Actions:    &r.output.Actions, Random: r.random, Nonce: r.recovery.GetNonce(),
 		Certificate: config.Certificate, IsArchive: config.IsArchive, FollowsStateSync: config.FollowsStateSync,
 	}, catchup.Env{
-		GetTime:        r.getTime,
-		GetHeader:      r.getHeader,
-		GetPermissions: r.recovery.GetPermissions,
-		IsFaulty: func(peer protocol.ValidatorIndex) bool {
-			return isFaultyNonMember[peer] || int(peer) < len(r.peers) && r.isFaulty(peer)
-		},
-		MarkFaulty: func(peer protocol.ValidatorIndex) {
-			if int(peer) < len(r.peers) {
-				r.markFaulty(peer)
-			} else {
-				isFaultyNonMember[peer] = true
-			}
-		},
+		GetTime:         r.getTime,
+		GetHeader:       r.getHeader,
+		GetPermissions:  r.recovery.GetPermissions,
+		IsFaulty:        r.isFaulty,
+		MarkFaulty:      r.markFaulty,
 		ListNonMembers:  config.listNonMembers,
 		IsApplying:      func() bool { return r.isApplying },
 		CountEpochBytes: r.countEpochBytes,

@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/recovery"
@@ -19,22 +20,22 @@ import (
 // observer downloads certified checkpoints, and serves those that it holds. It signs nothing but its KindReady.
 // It needs no stale test, because the Replica of each later configuration tests the disk as of that one's start (R13).
 type observer struct {
-	downloader *catchup.Downloader
-	server     *catchup.Server
-	egress     *egress.Scheduler
-	members    *membership.Configuration
-	nonce      uint64
-	check      candidateCheck
-	actions    protocol.Actions
-	isFaulty   map[protocol.ValidatorIndex]bool
-	isApplying bool
+	downloader  *catchup.Downloader
+	server      *catchup.Server
+	egress      *egress.Scheduler
+	members     *membership.Configuration
+	nonce       uint64
+	check       candidateCheck
+	actions     protocol.Actions
+	faultyPeers *peerbudget.Penalties
+	isApplying  bool
 }
 
 func (s *Supervisor) startObserver(latest *membership.Change) error {
 	config, self := &s.config, s.scope.getIndex(s.config.Self)
 	o := &observer{
 		egress: config.Egress.Share(), members: s.scope.members, nonce: s.random.Uint64(),
-		check: candidateCheck{highestNumbers: map[protocol.ValidatorIndex]uint64{}}, isFaulty: map[protocol.ValidatorIndex]bool{},
+		check: candidateCheck{highestNumbers: map[protocol.ValidatorIndex]uint64{}}, faultyPeers: peerbudget.NewPenalties(peerbudget.FirstExclusionDuration),
 	}
 	o.downloader = catchup.NewDownloader(s.now, catchup.Config{
 		Genesis: config.Genesis, Membership: config.Membership, Members: o.members, Self: self, GetKeyring: config.GetKeyring,
@@ -44,8 +45,8 @@ func (s *Supervisor) startObserver(latest *membership.Change) error {
 		GetTime:             func() time.Time { return s.now },
 		GetHeader:           config.Ledger.GetHeader,
 		GetPermissions:      func() recovery.Permissions { return recovery.Permissions{CanStore: !s.awaitsVersion()} },
-		IsFaulty:            func(peer protocol.ValidatorIndex) bool { return o.isFaulty[peer] },
-		MarkFaulty:          func(peer protocol.ValidatorIndex) { o.isFaulty[peer] = true },
+		IsFaulty:            o.faultyPeers.HasPeer,
+		MarkFaulty:          o.faultyPeers.AddPeer,
 		ListNonMembers:      s.listNonMembers,
 		IsApplying:          s.isApplying,
 		CountEpochBytes:     func() int { return 0 },
@@ -127,6 +128,7 @@ func (s *Supervisor) hasConflict() bool {
 
 func (s *Supervisor) tickObserver() {
 	if !s.hasConflict() {
+		s.observer.faultyPeers.AdvanceTime(s.now)
 		s.observer.downloader.Tick(s.now, false)
 		s.observer.server.Tick(s.now)
 		s.tickCandidate()
