@@ -51,12 +51,13 @@ func (s *Server) observeOutcome(ctx context.Context, observed *lane.Payment, inp
 	if slot == nil {
 		return payment.Response{}, errTooManyWaiting
 	}
+	requestedAt := time.Now()
 	wait, replies, isCancelled := s.limitWait(input.waitMillis), make(chan gateway.Reply, 1), new(atomic.Bool)
 	defer isCancelled.Store(true)
 	requestID := s.observations.addObservation(observation{id: observed.ID, slot: slot, replies: replies})
 	if !s.config.Backend.Submit(gateway.Submission{
 		RequestID: requestID, Payment: observed, Attestors: input.attestors, CertificateClock: input.certificateClock,
-		Deadline: time.Now().Add(wait), IsCancelled: isCancelled, IsObservation: true,
+		Deadline: requestedAt.Add(wait), IsCancelled: isCancelled, IsObservation: true,
 	}) {
 		s.completeObservation(&gateway.Reply{RequestID: requestID})
 		return payment.Response{}, errOverloaded
@@ -69,7 +70,7 @@ func (s *Server) observeOutcome(ctx context.Context, observed *lane.Payment, inp
 			return s.addPaymentTime(newResponse(newFinalOutcome(observed.ID, epoch))), nil
 		}
 	}
-	return s.buildResponse(&reply), nil
+	return s.buildResponse(&reply, requestedAt), nil
 }
 
 func describeOutcomeRoute(document *huma.OpenAPI) {

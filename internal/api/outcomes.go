@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"hash/maphash"
 	"sync"
 	"time"
@@ -96,7 +97,7 @@ type outcomeTable struct {
 
 type recentFinal struct {
 	epoch uint64
-	// finalTime is the time since outcomeTable.startedAt at which the rounds made the payment final, or 0 if they did not.
+	// finalTime is the time since outcomeTable.startedAt at which the rounds made the payment final here or at others, or 0 if they did not.
 	finalTime time.Duration
 }
 
@@ -163,7 +164,7 @@ func (t *outcomeTable) recordFinals(block []finality.Finalized) {
 		t.finals.prefetchKey(&final.Payment.ID)
 	}
 	for _, final := range block {
-		t.finals.setValue(final.Payment.ID, recentFinal{epoch: final.Epoch, finalTime: finalTime})
+		t.finals.setValue(final.Payment.ID, recentFinal{epoch: final.Epoch, finalTime: cmp.Or(finalTime-final.Age, -1)})
 		t.wakeWaiters(knownOutcome{Outcome: newFinalOutcome(final.Payment.ID, final.Epoch)})
 	}
 }

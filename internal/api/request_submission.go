@@ -17,7 +17,8 @@ import (
 // requestSubmission is one payment or void of a request. Each stage of submitAll skips it once it has a failure.
 type requestSubmission struct {
 	submitInput
-	entry *lane.Payment
+	entry       *lane.Payment
+	requestedAt time.Time
 	// slot is released by completeSubmission once the submission is queued, also if the client disconnects first.
 	slot   *httplimit.ClientReservation
 	queued queuedSubmission
@@ -38,9 +39,9 @@ func (r *requestSubmission) rejectSubmission(failure *problem) {
 
 // submitAll returns once each of submissions has a failure or a reply. It queues them in their order.
 func (s *Server) submitAll(ctx context.Context, submissions ...*requestSubmission) {
-	items := make([]edverify.Item, 0, len(submissions))
+	items, now := make([]edverify.Item, 0, len(submissions)), time.Now()
 	for index, submitted := range submissions {
-		submitted.entry = new(lane.NewPayment(s.config.NetworkID, &submitted.signed))
+		submitted.entry, submitted.requestedAt = new(lane.NewPayment(s.config.NetworkID, &submitted.signed)), now
 		if !s.config.Backend.IsReady() {
 			submitted.failure = errNotReady
 		} else if index > 0 && !s.PaymentQuota.AdmitRequest(httplimit.GetClient(ctx)) { // The request has paid for the first one.
@@ -130,7 +131,7 @@ func (s *Server) awaitReply(ctx context.Context, queued queuedSubmission) gatewa
 
 // completeResponse returns the answer to a submission without a failure.
 func (s *Server) completeResponse(submitted *requestSubmission) payment.Response {
-	response := s.buildResponse(&submitted.reply)
+	response := s.buildResponse(&submitted.reply, submitted.requestedAt)
 	s.metrics.countSubmission(response.Status)
 	return response
 }

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"net/http"
 	"time"
 
@@ -22,7 +21,7 @@ func newPaymentOutput(response payment.Response) *paymentOutput {
 }
 
 // buildResponse returns the answer to a reply without a decline.
-func (s *Server) buildResponse(reply *gateway.Reply) payment.Response {
+func (s *Server) buildResponse(reply *gateway.Reply, requestedAt time.Time) payment.Response {
 	response := extractOutcome(reply).buildResponse()
 	if response.Status == payment.StatusPending {
 		response.IsContested, response.IsBehindGap, response.IsForgotten = reply.IsContested, reply.IsBehindGap, reply.IsForgotten
@@ -32,36 +31,8 @@ func (s *Server) buildResponse(reply *gateway.Reply) payment.Response {
 	if response.Status.IsPaid() && reply.Settlement.State != ledger.RequestUnsettled {
 		response.Sequence = new(reply.Settlement.Sequence)
 	}
-	if reply.IsNewOutcome {
+	if reply.IsNewOutcome && !s.wasFinalBefore(&response, requestedAt) {
 		return response
 	}
 	return s.addPaymentTime(response)
-}
-
-// addPaymentTime returns response with the time at which its request was paid, if it was and this validator knows when.
-func (s *Server) addPaymentTime(response payment.Response) payment.Response {
-	if !response.Status.IsPaid() {
-		return response
-	}
-	age, isRecent := s.outcomes.findAge(*cmp.Or(response.FirstPaymentID, &response.PaymentID))
-	if header := s.findAppliedHeader(response.Epoch); header != nil {
-		if response.FinalAt = time.UnixMilli(int64(header.TimeMillis)).UTC(); !isRecent {
-			age = time.Since(response.FinalAt)
-		}
-	} else if !isRecent {
-		return response
-	}
-	response.AgeMillis = uint64(max(age.Milliseconds(), 0))
-	return response
-}
-
-// findAppliedHeader returns nil for a checkpoint that is not applied yet or is past retention.
-func (s *Server) findAppliedHeader(number uint64) *ledger.Header {
-	if applied := s.appliedHeader.Load(); applied != nil && applied.Number == number {
-		return applied
-	}
-	if header, _, isKnown := s.config.Backend.GetCertifiedHeader(number); isKnown {
-		return header
-	}
-	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/payment"
 )
 
@@ -44,8 +45,9 @@ func TestDuplicateNamesTheFirstPaymentAndItsTime(t *testing.T) {
 		require.Equal(t, expected, f.exchangeReply(t, body, reply, http.StatusOK), "before the checkpoint")
 
 		header := &ledger.Header{Number: 1, TimeMillis: uint64(time.Now().UnixMilli())}
+		header.PreviousTimeMillis = header.TimeMillis - 900
 		f.PublishApplied(&ledger.Transition{Header: header})
-		expected.Sequence, expected.FinalAt = nil, time.Now().UTC()
+		expected.Sequence, expected.FinalAt = nil, receipt.DescribeCheckpoint(header).Cutoff // KB1508
 		lookUpPayment := func() payment.Response {
 			return decodeBody[payment.Response](t, f.sendRequest("GET", "/v1/payments/"+id.String(), nil), http.StatusOK)
 		}
@@ -72,6 +74,43 @@ func TestOnlyARepeatedSubmissionHasATime(t *testing.T) {
 		reply.IsNewOutcome = true
 		require.Equal(t, newResponse(reply.Outcome), f.exchangeReply(t, body, reply, http.StatusOK))
 	})
+}
+
+// KB1506.
+func TestOutcomeThatOthersHadBeforeTheSubmissionHasATime(t *testing.T) {
+	for age, expectedMillis := range map[time.Duration]uint64{700 * time.Millisecond: 700, 300 * time.Millisecond: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(nil)
+			body, id := signPayment(0)
+			result := f.startRequest("POST", submitPath, body)
+			time.Sleep(400 * time.Millisecond)
+			f.PublishFinalized([]finality.Finalized{{Payment: &lane.Payment{ID: id}, Epoch: 1, Age: age}})
+			f.answerSubmission(gateway.Reply{Outcome: newFinalOutcome(id, 1), IsNewOutcome: true})
+			require.Equal(t, expectedMillis, decodeBody[payment.Response](t, <-result, http.StatusOK).AgeMillis)
+		})
+	}
+}
+
+// KB1506. Epoch 2 has opened 5 s ago, and its checkpoint is the first news of the payment.
+func TestPaymentOfAMissedCheckpointDatesFromTheSilence(t *testing.T) {
+	for silenceAge, expectedMillis := range map[time.Duration]uint64{0: 0, 3 * time.Second: 3000, time.Hour: 5000} {
+		synctest.Test(t, func(t *testing.T) {
+			f, nowMillis := newFixture(nil), uint64(time.Now().UnixMilli())
+			body, id := signPayment(0)
+			f.headers[1], f.storedEpoch[id] = &ledger.Header{Number: 1, PreviousTimeMillis: nowMillis - 5000}, 2
+			f.SetSilenceAge(silenceAge)
+			f.PublishApplied(&ledger.Transition{Header: &ledger.Header{Number: 2, PreviousTimeMillis: nowMillis - 2000, TimeMillis: nowMillis}})
+			response := f.exchangeReply(t, body, gateway.Reply{Outcome: newFinalOutcome(id, 3), IsNewOutcome: true}, http.StatusOK)
+			require.Equal(t, expectedMillis, response.AgeMillis)
+		})
+	}
+}
+
+// KB1506. A spend proof restores the outcome, but not the header.
+func TestPaymentWithoutAKnownTimeIsARepeat(t *testing.T) {
+	f := newFixture(nil)
+	body, id := signPayment(0)
+	require.True(t, f.exchangeReply(t, body, gateway.Reply{Outcome: newFinalOutcome(id, 1)}, http.StatusOK).IsRepeat)
 }
 
 func TestBothPaymentVersionsMatchTheOpenAPIDocument(t *testing.T) {

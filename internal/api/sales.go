@@ -137,7 +137,8 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 	}
 	for _, candidate := range query.candidates {
 		if candidate.Epoch != 0 && len(response.Payments) < query.limit {
-			candidate.AgeMillis = s.addPaymentTime(newResponse(newFinalOutcome(candidate.PaymentID, candidate.Epoch))).AgeMillis
+			dated := s.addPaymentTime(newResponse(newFinalOutcome(candidate.PaymentID, candidate.Epoch)))
+			candidate.AgeMillis, candidate.IsRepeat = dated.AgeMillis, dated.IsRepeat
 			response.Payments = append(response.Payments, candidate.SalePayment)
 		}
 	}

@@ -107,6 +107,7 @@ type Server struct {
 	archive         archiveHandle
 	// appliedHeader is that of the latest applied checkpoint, which is not certified yet.
 	appliedHeader atomic.Pointer[ledger.Header]
+	missed        missedCheckpoints
 	// genesisAccounts is nil until SetGenesisAccounts.
 	genesisAccounts atomic.Pointer[ledger.GenesisAccounts]
 	// rejectionIndex selects one of overloadRejections.

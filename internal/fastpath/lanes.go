@@ -162,7 +162,9 @@ func (e *Engine) AddVerifiedBatch(batch *lane.Batch) {
 	for _, linked := range live.chain.Add(batch) {
 		e.lanes.unlogged = append(e.lanes.unlogged, linked)
 		delete(live.received, linked.Height)
-		e.voter.AddBatch(linked)
+		if e.voter.AddBatch(linked); epoch.batchers[linked.Lane] == e.config.Self {
+			e.voter.RecordOwnBatch(linked)
+		}
 		e.env.OnBatch(linked)
 		e.rounds.stall.batchTime, e.interim.isDue = e.env.GetTime(), true
 		e.gateway.RecordBatch(linked.Lane)

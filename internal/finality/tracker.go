@@ -6,6 +6,7 @@ import (
 	"iter"
 	"runtime"
 	"slices"
+	"time"
 
 	"voltra.dev/voltra/internal/accounting"
 	"voltra.dev/voltra/internal/hashindex"
@@ -18,6 +19,8 @@ import (
 type Finalized struct {
 	Payment *lane.Payment
 	Epoch   uint64
+	// Age is how long it can have been final at other validators. Only the output of a replica has it.
+	Age time.Duration
 }
 
 // Tracker holds the effect of the final payments of the two live epochs, on top of the applied snapshot.

@@ -281,8 +281,8 @@ func (s *session) handleApplied(now time.Time, applied []*ledger.Transition) {
 func (s *session) publishOutcomes(replies []gateway.Reply, finalized []finality.Finalized) {
 	s.node.health.recordReplies(time.Now(), replies)
 	s.publisher.addTask(func() {
+		s.node.server.PublishFinalized(finalized) // A reply needs the time of its payment.
 		s.node.server.PublishReplies(replies)
-		s.node.server.PublishFinalized(finalized)
 		s.node.metrics.finalizedPayments.Add(float64(len(finalized)))
 	})
 }
@@ -299,6 +299,7 @@ func (s *session) takeRequestLoad() admission.HostLoad { return s.node.server.Ta
 
 func (s *session) publishStatus(now time.Time, status replica.Status) {
 	s.node.server.SetSaleWaitsEnabled(status.IsReady && !status.IsIsolated)
+	s.node.server.SetSilenceAge(status.SilenceAge)
 	s.node.server.SetAdmission(status.Admission, status.HasBacklog)
 	s.node.health.setStatus(now, status)
 	s.node.vouch.recordStatus(&status)

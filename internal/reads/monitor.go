@@ -1,7 +1,8 @@
 // Package reads decides whether a validator's state is recent enough to answer terminals (R13). It does no I/O and reads no clock.
 //
 // Confirmations from other validators bound the age of the applied checkpoint (contact.go). The clocks in statuses
-// (freshness.go) or a read poll (read_poll.go) bound the age of an account. The same clocks show congestion (congestion.go).
+// (freshness.go) or a read poll (read_poll.go) bound the age of an account. The same clocks show congestion (congestion.go),
+// and date a final payment (final_age.go).
 package reads
 
 import (
@@ -67,6 +68,7 @@ type Monitor struct {
 	env       Env
 	contact   contactState
 	freshness freshnessState
+	hearing   hearingState
 	readPolls readPollState
 	closing   closingEpochState
 	// answerTimes holds the time of the last reply to each validator's poll, on the clock of contactState.
@@ -90,6 +92,7 @@ func NewMonitor(now time.Time, config Config, env Env) *Monitor {
 	}
 	m.AdvanceEpoch()
 	m.resetClock()
+	m.startHearing()
 	return m
 }
 
@@ -103,12 +106,14 @@ func (m *Monitor) Tick(now time.Time) {
 	m.tickContact(now)
 	m.tickReadPolls(now)
 	m.updateFreshness()
+	m.tickHearing(now)
 }
 
 // RecordStatus processes the header of a status that the voter has counted.
 func (m *Monitor) RecordStatus(now time.Time, from protocol.ValidatorIndex, header *snow.StatusHeader) {
 	m.RecordConfirmation(now, from, header.Applied, header.IsConfirmed)
 	m.recordStatusTime(now, from, header)
+	m.recordHearing(now, from, header)
 }
 
 // RecordRestart discards the bound of the clock of peer, which can step at a restart.

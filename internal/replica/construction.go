@@ -69,6 +69,7 @@ func (r *Replica) composePackages(now time.Time) {
 	config, actions := &r.config, &r.output.Actions
 	members := r.members
 	r.tracker = finality.NewTracker(config.Ledger, config.Genesis.MinFirstDeposit, func(final finality.Finalized) {
+		final.Age = r.reads.EstimateFinalAge(final.Epoch)
 		r.output.Finalized = append(r.output.Finalized, final)
 		r.watcher.HandleFinal(final)
 		r.gateway.RecordFinal()

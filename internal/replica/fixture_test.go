@@ -13,6 +13,7 @@ import (
 
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/fastpath"
+	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyring/keyringtest"
@@ -116,6 +117,8 @@ type testNetwork struct {
 	disks    []*testDisk
 	queue    []delivery
 	replies  []gateway.Reply
+	// onFinalized, if set, sees every final payment in the output of a validator.
+	onFinalized func(index int, final finality.Finalized)
 	// isLost, if set, sees every message and drops those for which it returns true.
 	isLost     func(delivery) bool
 	startCount byte
@@ -229,6 +232,11 @@ func (n *testNetwork) drainOutput(index int) {
 		disk.records, n.replies = append(disk.records, output.Records...), append(n.replies, output.Replies...)
 		if len(output.SyncedMessages)+len(output.Replies)+len(output.Finalized) > 0 {
 			disk.syncedCount = len(disk.records)
+		}
+		for _, final := range output.Finalized {
+			if n.onFinalized != nil {
+				n.onFinalized(index, final)
+			}
 		}
 		for position, message := range slices.Concat(output.Messages, output.SyncedMessages) {
 			isPermitted := machine.isVoting() || (machine.recovery.GetPermissions().CanCosign && wire.Kind(message.Payload[0]) == checkpoint.KindVote)

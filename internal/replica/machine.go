@@ -111,6 +111,8 @@ type Status struct {
 	IsUpgradeDue bool
 	// IsIsolated means that the validator declines payments, because it hears too few others to learn their outcomes.
 	IsIsolated bool
+	// SilenceAge is reads.Monitor.MeasureSilenceAge.
+	SilenceAge time.Duration
 	// ContactDuration is the time from this status after which IsReady no longer holds.
 	ContactDuration time.Duration
 	// Detail says why the validator is not voting.

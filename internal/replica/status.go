@@ -17,7 +17,7 @@ func (r *Replica) GetStatus() Status {
 		SampleResponseRate: float64(r.detector.CountResponsive(r.now)) / float64(r.members.Parameters.SampleSize),
 		ClockOffset:        r.clockOffset, ContactDuration: r.reads.GetContactDuration(), Egress: r.config.Egress.GetStatus(),
 		BlockReason: r.coordinator.GetBlockReason(), HasLostVotes: r.recovery.GetPermissions().NeedsApprovals, Conflict: r.conflict,
-		Admission: r.gateway.GetAdmission(), HasBacklog: r.queueDelays.HasBacklog(),
+		Admission: r.gateway.GetAdmission(), HasBacklog: r.queueDelays.HasBacklog(), SilenceAge: r.reads.MeasureSilenceAge(),
 	}
 	switch {
 	case r.conflict != nil:

@@ -21,6 +21,9 @@ func getExceptionBytes(exceptionCount, paymentCount int) int {
 
 // limitRise returns next, or current if next would be a new lock for which the lane has no budget.
 func (v *Voter) limitRise(batch *batchState, current, next Confidence) Confidence {
+	if next == v.beta && v.isDecisionHeld(batch) {
+		return current
+	}
 	lock, budget := Confidence(v.config.Parameters.LockConfidence), v.config.LockBudgetBytes
 	if budget == 0 || current >= lock || next < lock {
 		return next

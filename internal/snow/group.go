@@ -104,7 +104,11 @@ func (v *Voter) countRuns(chain *laneState, positions []uint16, claims *boundCla
 				}
 				entryCount += batch.answers.patterns[number-1].countExceptions()
 			}
+			awaitsVotes := batch.spansSilence && !v.isSeenInVoting(batch) // Votes from before the silence show nothing.
 			countClaim(batch, positions, min(next.confidence, limit), number)
+			if awaitsVotes && v.isSeenInVoting(batch) {
+				batch.spansSilence = false
+			}
 			entryCount += len(batch.entries)
 		}
 	}

@@ -166,7 +166,7 @@ func (v *Voter) raiseBatch(batch *batchState, confidence Confidence) {
 			separate = separate[1:]
 			continue
 		}
-		v.config.OnDecided(batch.Epoch, &batch.Payments[index])
+		v.reportDecided(batch, index)
 	}
 }
 
@@ -184,7 +184,7 @@ func (v *Voter) setConfidence(batch *batchState, entry *entryState, confidence C
 	v.markChanged(batch)
 	if confidence == v.beta {
 		batch.closeEntry(entry)
-		v.config.OnDecided(batch.Epoch, &batch.Payments[entry.index])
+		v.reportDecided(batch, entry.index)
 	}
 }
 

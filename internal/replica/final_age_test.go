@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/finality"
+	"voltra.dev/voltra/internal/lane"
+)
+
+// recordFinalTimes returns the time that each validator gives spend, once it is final there by rounds.
+func (n *testNetwork) recordFinalTimes(spend *lane.Payment) map[int]time.Time {
+	times := map[int]time.Time{}
+	n.onFinalized = func(index int, final finality.Finalized) {
+		if final.Payment.ID == spend.ID {
+			times[index] = n.now.Add(-final.Age)
+		}
+	}
+	return times
+}
+
+// runWithEachPhase starts at different times after a refresh, with payers of different lanes.
+func runWithEachPhase(t *testing.T, run func(n *testNetwork, spend *lane.Payment, times map[int]time.Time)) {
+	for index := range uint64(12) {
+		n := startTestNetwork(t, 5, 3)
+		n.runFor(time.Duration(index%4) * 100 * time.Millisecond)
+		spend := n.createPayment(1+index%(testWalletCount-1), 350)
+		run(n, spend, n.recordFinalTimes(spend))
+	}
+}
+
+// KB1506. Validator 4 receives nothing for 0.7 s. As a batcher, it can give the payment a second entry, for which the others vote afterwards.
+func TestPaymentThatBecameFinalDuringACutIsDatedBeforeALaterSubmission(t *testing.T) {
+	runWithEachPhase(t, func(n *testNetwork, spend *lane.Payment, times map[int]time.Time) {
+		cutTime := n.now
+		n.isLost = func(next delivery) bool { return next.to == 4 && next.from != 4 }
+		n.submitPayment(0, spend)
+		n.waitUntil("a final payment", func() bool { return len(times) == 4 })
+		n.runFor(300 * time.Millisecond)
+		n.submitPayment(4, spend)
+		n.runFor(400 * time.Millisecond)
+		n.isLost = nil
+		n.waitUntil("the outcome at validator 4", func() bool { return len(times) == 5 })
+		require.WithinRange(t, times[4], cutTime.Add(-maxRefreshAge), times[0])
+	})
+}
+
+const maxRefreshAge = 450 * time.Millisecond
+
+// KB1506.
+func TestPaymentThatWasFinalBeforeARestartKeepsAnEarlierTime(t *testing.T) {
+	runWithEachPhase(t, func(n *testNetwork, spend *lane.Payment, times map[int]time.Time) {
+		n.submitPayment(0, spend)
+		n.waitUntil("a final payment", func() bool { return len(times) == 5 })
+		finalTime := times[4]
+		n.runFor(100 * time.Millisecond)
+		clear(n.replicas)
+		clear(times)
+		n.now = n.now.Add(7 * time.Second)
+		n.startValidator(4)
+		n.waitUntil("the outcome at validator 4", func() bool { return len(times) == 1 })
+		require.WithinRange(t, times[4], finalTime.Add(-5*time.Second), finalTime)
+	})
+}
+
+// Validator 4 forwards a payment, and then gets all messages 0.7 s late.
+func TestPauseDatesNoPaymentBeforeItsSubmission(t *testing.T) {
+	runWithEachPhase(t, func(n *testNetwork, spend *lane.Payment, times map[int]time.Time) {
+		submissionTime, paused := n.now, n.replicas[4]
+		n.submitPayment(4, spend)
+		var queued []delivery
+		n.replicas[4], n.isLost = nil, func(next delivery) bool {
+			if next.to == 4 {
+				queued = append(queued, next)
+			}
+			return false
+		}
+		n.runFor(700 * time.Millisecond)
+		n.replicas[4], n.isLost, n.queue = paused, nil, queued
+		n.deliverMessages()
+		n.runFor(time.Second)
+		require.False(t, times[4].Before(submissionTime) && !times[4].IsZero(), "%v before the submission", submissionTime.Sub(times[4]))
+		require.GreaterOrEqual(t, len(times), 4)
+	})
+}
+
+func TestNewPaymentIsNotDatedBeforeItsSubmission(t *testing.T) {
+	for _, outage := range []time.Duration{0, 700 * time.Millisecond, 1500 * time.Millisecond} {
+		runWithEachPhase(t, func(n *testNetwork, spend *lane.Payment, times map[int]time.Time) {
+			n.isLost = func(next delivery) bool { return next.to != next.from }
+			n.runFor(outage)
+			submissionTime := n.now
+			n.isLost = nil
+			n.waitUntil("validator 4 admits the payment", func() bool {
+				n.replies = nil
+				n.submitPayment(4, spend)
+				return len(n.replies) == 0
+			})
+			n.runFor(5 * time.Second)
+			require.GreaterOrEqual(t, len(times), 4) // A validator can learn of it from the checkpoint.
+			for index, finalTime := range times {
+				require.False(t, finalTime.Before(submissionTime), "validator %d after an outage of %v", index, outage)
+			}
+		})
+	}
+}

@@ -1,0 +1,64 @@
+package snow
+
+import (
+	"math"
+	"time"
+
+	"voltra.dev/voltra/internal/lane"
+)
+
+// A validator that has heard nothing for some time learns of the decisions of that time only afterwards. To date them, it marks
+// each batch that the others can have decided meanwhile, until they are seen to vote on it.
+//
+// A batcher that has shared the silence can give such a payment a second entry, for which the others do vote. So its batch is
+// decided only after the first entries have arrived. That is a delay like a late status, and no rule depends on it.
+
+// Silence is a period in which too few statuses have arrived to decide an entry, on the clock of the covered time.
+// Start is negative for the time before this validator's start.
+type Silence struct{ Start, End time.Duration }
+
+// RecordSilence marks the open batches, and those that arrive until the covered time reaches the end of silence.
+func (v *Voter) RecordSilence(silence Silence) {
+	if v.silence = silence; silence.Start >= 0 {
+		v.heldUntilTick = math.MaxInt
+	}
+	for _, epoch := range v.epochs {
+		for index := range epoch.lanes {
+			chain := &epoch.lanes[index]
+			for _, batch := range chain.batches[chain.firstOpen:] {
+				batch.spansSilence, batch.canRepeatEntries = true, true
+			}
+		}
+	}
+}
+
+// ReleaseDecisions ends the wait for the batches of the silence after the next Step, which decides those.
+func (v *Voter) ReleaseDecisions() { v.heldUntilTick = min(v.heldUntilTick, v.tick+2) }
+
+// RecordOwnBatch tells that this validator has sealed batch, which it has just added.
+func (v *Voter) RecordOwnBatch(batch *lane.Batch) {
+	state := v.findEpoch(batch.Epoch).lanes[batch.Lane].batches[batch.Height]
+	state.canRepeatEntries = state.spansSilence
+}
+
+func (v *Voter) isDecisionHeld(batch *batchState) bool {
+	return batch.canRepeatEntries && !batch.spansSilence && v.tick < v.heldUntilTick
+}
+
+// isSeenInVoting reports whether so many members have an undecided vote for batch that they are not only this validator and those that were cut off with it.
+func (v *Voter) isSeenInVoting(batch *batchState) bool {
+	parameters := v.config.Parameters
+	return batch.tally.countAtLeast(Voted)-batch.tally.countAtLeast(v.beta) >= min(parameters.SampleSize-parameters.Alpha+2, parameters.Alpha)
+}
+
+// reportDecided calls Config.OnDecided.
+func (v *Voter) reportDecided(batch *batchState, index int) {
+	v.decidingBatch = batch
+	v.config.OnDecided(batch.Epoch, &batch.Payments[index])
+	v.decidingBatch = nil
+}
+
+// DescribeDecision reports whether a call of Config.OnDecided runs, and whether others can have decided its entry during the latest silence.
+func (v *Voter) DescribeDecision() (isDeciding, spansSilence bool) {
+	return v.decidingBatch != nil, v.decidingBatch != nil && v.decidingBatch.spansSilence
+}
