@@ -50,6 +50,10 @@ type WalletConfig struct {
 	// ConfirmUnpaid, if not nil, is called before the wallet signs a request that has a reference and no LastEpoch, if another
 	// wallet file can have paid it. It returns true if the request is unpaid. Otherwise the purchase is declined with CodeConfirmationRequired.
 	ConfirmUnpaid func(payment.Request) bool
+	// ConfirmRefunded, if not nil, is called instead of ConfirmUnpaid before a refund, if another wallet file can have refunded its sale. It returns the
+	// sum of those refunds, which counts toward the sale. If that is unknown, or if this refund is among them, isKnown must be false, and
+	// the refund is declined with CodeConfirmationRequired.
+	ConfirmRefunded func(payment.Refund) (amount uint64, isKnown bool)
 	// ConfirmSubmitted, if not nil, is called if Sign can neither cancel earlier payments from Sign nor learn their outcomes, as without
 	// a connection. It returns true if their shops have accepted them all. Otherwise the purchase is declined with CodeSubmissionUnconfirmed.
 	ConfirmSubmitted func(earlier []payment.Signed) bool
@@ -134,7 +138,11 @@ func (w *Wallet) Close() error {
 // submitted. If a payment without a LastEpoch would have to wait behind one of the latter, it returns a *DeclinedError.
 // With a reference, it also does if none of the former gets an outcome in time.
 func (w *Wallet) Send(ctx context.Context, request payment.Request) (payment.Signed, Result, error) {
-	reply, settlements, err := w.runPurchase(ctx, walletstate.StartPurchase{Request: request})
+	return w.sendRequest(ctx, request, w.config.ConfirmUnpaid)
+}
+
+func (w *Wallet) sendRequest(ctx context.Context, request payment.Request, confirmUnpaid func(payment.Request) bool) (payment.Signed, Result, error) {
+	reply, settlements, err := w.runPurchase(ctx, walletstate.StartPurchase{Request: request}, confirmUnpaid)
 	if err != nil {
 		return payment.Signed{}, Result{}, err
 	}
@@ -155,7 +163,7 @@ func (w *Wallet) Send(ctx context.Context, request payment.Request) (payment.Sig
 // For a paid request, Sign returns the first payment, as FindPaid shows. For one that it cannot sign
 // again, it returns a *RefusedError or an *OutcomeUnknownError.
 func (w *Wallet) Sign(ctx context.Context, request payment.Request) (payment.Signed, error) {
-	reply, settlements, err := w.runPurchase(ctx, walletstate.StartPurchase{Request: request, IsHandOver: true})
+	reply, settlements, err := w.runPurchase(ctx, walletstate.StartPurchase{Request: request, IsHandOver: true}, w.config.ConfirmUnpaid)
 	if err == nil && reply.Record.State != walletstate.StatePending {
 		err = w.describeRecord(&reply.Record, settlements).Err
 	}
@@ -168,7 +176,7 @@ func (w *Wallet) Sign(ctx context.Context, request payment.Request) (payment.Sig
 	return reply.Record.Signed, nil
 }
 
-func (w *Wallet) runPurchase(ctx context.Context, purchase walletstate.StartPurchase) (walletstate.Reply, []Settlement, error) {
+func (w *Wallet) runPurchase(ctx context.Context, purchase walletstate.StartPurchase, confirmUnpaid func(payment.Request) bool) (walletstate.Reply, []Settlement, error) {
 	request := purchase.Request
 	if err := validateRequest(request); err != nil {
 		return walletstate.Reply{}, nil, err
@@ -183,13 +191,13 @@ func (w *Wallet) runPurchase(ctx context.Context, purchase walletstate.StartPurc
 		}
 		return purchase, err
 	})
-	if reply.Failure == walletstate.FailureUnconfirmed && w.config.ConfirmUnpaid != nil && w.config.ConfirmUnpaid(request) {
+	if reply.Failure == walletstate.FailureUnconfirmed && confirmUnpaid != nil && confirmUnpaid(request) {
 		purchase.IsConfirmedUnpaid = true
-		return w.runPurchase(ctx, purchase)
+		return w.runPurchase(ctx, purchase, confirmUnpaid)
 	}
 	if reply.Failure == walletstate.FailureSubmissionUnconfirmed && w.config.ConfirmSubmitted != nil && w.config.ConfirmSubmitted(reply.Uncancelled) {
 		purchase.ConfirmedSubmitted = append(purchase.ConfirmedSubmitted, reply.Uncancelled...)
-		return w.runPurchase(ctx, purchase)
+		return w.runPurchase(ctx, purchase, confirmUnpaid)
 	}
 	return reply, settlements, err
 }

@@ -28,7 +28,7 @@ type Till struct {
 
 // Refund pays refund.Amount to the payer of a verified sale, and returns like Send. A repeated call pays nothing, and has Result.IsRepeat.
 // The refunds of one sale never exceed its amount. One with an unknown outcome counts until a repeated call verifies its refusal.
-// Both hold for this wallet file, which keeps its refunds in Path + ".refunds".
+// Both hold for this wallet file, which keeps its refunds in Path + ".refunds". Those of other files need WalletConfig.ConfirmRefunded.
 func (w *Wallet) Refund(ctx context.Context, refund payment.Refund) (payment.Signed, Result, error) {
 	return w.RefundAtTill(ctx, refund, Till{})
 }
@@ -73,7 +73,7 @@ func (w *Wallet) RefundAtTill(ctx context.Context, refund payment.Refund, till T
 	if err != nil {
 		return payment.Signed{}, Result{}, err
 	}
-	return w.payRefund(ctx, refund.GetRequest(network), cmp.Or(stored, entry), stored == nil)
+	return w.payRefund(ctx, &refund, cmp.Or(stored, entry), stored == nil)
 }
 
 // refundKey identifies a refund within a wallet.
@@ -141,8 +141,7 @@ func (w *Wallet) reserveRefund(entry *walletlog.RefundEntry, saleAmount uint64, 
 	var decline error
 	err := w.refunds.ReserveRefund(entry, func(sums walletlog.RefundSums) bool {
 		if rest := saleAmount - sums.Sale; entry.Amount > rest {
-			decline = &DeclinedError{Code: CodeRefundExceedsSale, Detail: fmt.Sprintf("the refund is %s, and %s of the sale's %s is left",
-				payment.FormatAmount(entry.Amount), payment.FormatAmount(rest), payment.FormatAmount(saleAmount))}
+			decline = newExceededSaleError(entry.Amount, rest, saleAmount)
 		} else if rest := till.DailyLimit - min(sums.Till, till.DailyLimit); till.DailyLimit != 0 && entry.Amount > rest {
 			decline = &DeclinedError{Code: CodeDailyLimitExceeded, Detail: fmt.Sprintf("the refund is %s, and till %s has %s left until midnight UTC",
 				payment.FormatAmount(entry.Amount), till.Name, payment.FormatAmount(rest))}
@@ -152,9 +151,14 @@ func (w *Wallet) reserveRefund(entry *walletlog.RefundEntry, saleAmount uint64, 
 	return cmp.Or(err, decline)
 }
 
+func newExceededSaleError(amount, unrefundedAmount, saleAmount uint64) error {
+	return &DeclinedError{Code: CodeRefundExceedsSale, Detail: fmt.Sprintf("the refund is %s, and %s of the sale's %s is left",
+		payment.FormatAmount(amount), payment.FormatAmount(unrefundedAmount), payment.FormatAmount(saleAmount))}
+}
+
 // payRefund ignores a failure to update the entry, which then stays reserved, so that the next call repeats the update.
-func (w *Wallet) payRefund(ctx context.Context, request payment.Request, entry *walletlog.RefundEntry, isNew bool) (payment.Signed, Result, error) {
-	signed, result, err := w.Send(ctx, request)
+func (w *Wallet) payRefund(ctx context.Context, refund *payment.Refund, entry *walletlog.RefundEntry, isNew bool) (payment.Signed, Result, error) {
+	signed, result, err := w.sendRefund(ctx, refund, entry, isNew)
 	_, isRefused := errors.AsType[*RefusedError](err)
 	switch isVerified := result.Evidence != EvidenceTrust; {
 	case err == nil && isVerified:

@@ -12,6 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/merkle"
+	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/internal/walletlog"
 	"voltra.dev/voltra/payment"
 )
@@ -200,5 +203,37 @@ func TestMissingOrOlderFileOfRefundsIsAnError(t *testing.T) {
 		requireRefundError(t, wallet, f.newRefund(350, "c", 100), "missing or older")
 		require.NoError(t, os.WriteFile(path, current, 0o600))
 		requireRefundError(t, wallet, f.newRefund(350, "c", 100), CodeRefundExceedsSale)
+	})
+}
+
+// KB1528
+func TestSecondFileRefundsOnlyWhatIsLeftOfASale(t *testing.T) {
+	for _, delay := range []time.Duration{0, 2 * DefaultRetention} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			requireRefund(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), f.newRefund(350, "a", 300), false)
+			second := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+			second.config.ConfirmUnpaid = confirmAnyRequest
+			requireRefundError(t, second, f.newRefund(350, "b", 350), "how much of this sale")
+			time.Sleep(delay)
+			requireRefundError(t, second, f.newRefund(350, "b", 350), CodeConfirmationRequired)
+			second.config.ConfirmRefunded = func(payment.Refund) (uint64, bool) { return 300, true }
+			requireRefundError(t, second, f.newRefund(350, "b", 51), CodeRefundExceedsSale)
+			requireRefund(t, second, f.newRefund(350, "b", 50), false)
+			requireRefundError(t, second, f.newRefund(350, "c", 1), CodeRefundExceedsSale)
+			f.requireDebit(t, 350)
+		})
+	}
+}
+
+func TestRefundOfASaleLongAfterASkippedCoinNeedsNoConfirmation(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		f.spendCoins(1)
+		wallet, refund := f.openWallet(t, getWalletPath(t), f.serveHonestly), f.newRefund(350, "a", 100)
+		requireRefundError(t, wallet, refund, CodeConfirmationRequired)
+		time.Sleep(DefaultRetention)
+		id := refund.Sale.ComputeID(f.GetID())
+		header := &ledger.Header{NetworkID: f.GetID(), Number: fakeEpoch, PaymentCount: 1, PaymentsRoot: merkle.HashLeaf(id[:]), PreviousTimeMillis: uint64(time.Now().UnixMilli())}
+		refund.Receipt = new(receipt.Build(id, header, f.buildCertificate(header, f.quorum), 0, nil))
+		requireRefund(t, wallet, refund, false)
 	})
 }

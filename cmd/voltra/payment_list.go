@@ -29,14 +29,16 @@ const (
 
 const paymentListHelp = "With --csv, it checks a file with the columns payee, amount and reference, and then pays its rows concurrently.\n" +
 	"A reference is 32 hex digits, a UUID, an integer or ASCII text. Repeating the command pays only the unpaid rows,\n" +
-	"so a later list needs new references. --timeout applies to each row, and the exit code is the highest of the rows.\n\n"
+	"so a later list needs new references. Unless those are UUIDs or hex, it needs --confirm-new-list if it repeats a payee and an amount.\n" +
+	"--timeout applies to each row, and the exit code is the highest of the rows.\n\n"
 
 // paymentListFlags are the flags of 'payment send --csv'.
-type paymentListFlags struct{ path, expectedTotal string }
+type paymentListFlags struct{ path, expectedTotal, confirmedDigest string }
 
 func (f *paymentListFlags) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.path, "csv", "", "file of payments (- for stdin), instead of a request")
 	command.Flags().StringVar(&f.expectedTotal, "expected-total", "", "sum of the amounts in --csv; needed if the file has other columns or title rows")
+	command.Flags().StringVar(&f.confirmedDigest, "confirm-new-list", "", "digest that the decline "+codeListUnconfirmed+" prints; states that the rows which resemble earlier payments are further ones")
 	for _, name := range []string{"request", "payee", "amount", "reference", "output"} {
 		command.MarkFlagsMutuallyExclusive("csv", name)
 	}
@@ -76,7 +78,7 @@ type rowReport struct {
 
 func (f *paymentListFlags) sendPayments(command *cobra.Command, arguments []string, payer *payerFlags) error {
 	if f.path == "" || len(arguments) > 0 {
-		return cli.NewUsageError("--expected-total needs --csv, which excludes a request URI")
+		return cli.NewUsageError("--expected-total and --confirm-new-list need --csv, which excludes a request URI")
 	} else if _, err := computeExpiry(payer.lifetime); err != nil {
 		return err
 	}
@@ -86,6 +88,9 @@ func (f *paymentListFlags) sendPayments(command *cobra.Command, arguments []stri
 	}
 	return payer.runWallet(command, func(_ clientSession, wallet *client.Wallet) error {
 		start, reports := time.Now(), make([]rowReport, len(list.Payments))
+		if err := checkRepeatedRows(wallet, list, f.confirmedDigest); err != nil {
+			return printOutcome(command, nil, client.Result{}, err, start)
+		}
 		var nextIndex atomic.Int64
 		var hasFailed atomic.Bool // Further rows would only wait for the same timeout, or fail in the same way.
 		var group sync.WaitGroup
@@ -115,7 +120,10 @@ func (r *rowReport) sendRow(ctx context.Context, wallet *client.Wallet, request 
 	if report, hasOutcome := newOutcomeReport(nil, result, err, start); hasOutcome {
 		r.outcomeReport = report
 	}
-	if r.err = addExitCode(adviseConfirmation(err)); err != nil {
+	if declined, isDeclined := errors.AsType[*client.DeclinedError](err); isDeclined && declined.Code == client.CodeConfirmationRequired {
+		err = fmt.Errorf("%w; if no other wallet file is paying or has paid any row of this list, under any reference, repeat the command with --confirm-unpaid", err)
+	}
+	if r.err = addExitCode(err); err != nil {
 		r.Error = r.err.Error()
 	}
 }

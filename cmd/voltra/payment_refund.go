@@ -24,6 +24,7 @@ const refundTimeout = 2 * client.DefaultTimeout
 type refundFlags struct {
 	walletFlags
 	id, amount, paymentID string
+	refundedElsewhere     string
 	serviceURL, tokenPath string
 }
 
@@ -45,7 +46,7 @@ func newPaymentRefundCommand() *cobra.Command {
 	}
 	flags.addFlags(command)
 	flags.timeout, command.Flags().Lookup("timeout").DefValue = refundTimeout, refundTimeout.String()
-	flags.addConfirmationFlag(command)
+	command.Flags().StringVar(&flags.refundedElsewhere, "refunded-elsewhere", "", "sum that other wallet files have refunded of this sale, all under other IDs, such as 0.00; needed after the decline "+client.CodeConfirmationRequired)
 	command.Flags().StringVar(&flags.id, "id", "", "refund ID, which no other refund of the sale's reference has")
 	command.Flags().StringVar(&flags.amount, "amount", "", "amount, such as 1.00 (default: that of the sale)")
 	command.Flags().StringVar(&flags.paymentID, "payment", "", "ID of the payment to refund, if SALE is a statement or a request URI with several")
@@ -53,6 +54,7 @@ func newPaymentRefundCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.tokenPath, "token", "", "file with this till's token for --service")
 	command.MarkFlagsOneRequired("key", "service")
 	command.MarkFlagsMutuallyExclusive("key", "service")
+	command.MarkFlagsMutuallyExclusive("refunded-elsewhere", "service")
 	command.MarkFlagsRequiredTogether("service", "token")
 	return command
 }
@@ -65,6 +67,13 @@ func (f *refundFlags) runRefund(command *cobra.Command, sale string) (err error)
 		if refund.Amount, err = payment.ParseAmount(f.amount); err != nil {
 			return cli.ExitError{Code: cli.ExitUsage, Err: err}
 		}
+	}
+	if f.refundedElsewhere != "" {
+		amount, err := payment.ParseAmount(f.refundedElsewhere)
+		if err != nil {
+			return cli.NewUsageError("--refunded-elsewhere: %w", err)
+		}
+		f.confirmRefunded = func(payment.Refund) (uint64, bool) { return amount, true }
 	}
 	request, isURI := payment.Request{}, strings.HasPrefix(strings.ToLower(strings.TrimSpace(sale)), payment.RequestScheme+":")
 	if isURI {
@@ -86,7 +95,7 @@ func (f *refundFlags) runRefund(command *cobra.Command, sale string) (err error)
 		}
 		signed, result, err := pay()
 		if signed.Amount == 0 { // No payment was signed.
-			return printOutcome(command, nil, result, adviseConfirmation(err), start)
+			return printOutcome(command, nil, result, f.adviseConfirmation(err), start)
 		}
 		return printOutcome(command, &signed, result, err, start)
 	}
@@ -108,6 +117,15 @@ func (f *refundFlags) runRefund(command *cobra.Command, sale string) (err error)
 			return session.RequestRefund(session.ctx, service, refund)
 		})
 	})
+}
+
+func (f *refundFlags) adviseConfirmation(err error) error {
+	if declined, isDeclined := errors.AsType[*client.DeclinedError](err); !isDeclined || declined.Code != client.CodeConfirmationRequired {
+		return err
+	} else if f.serviceURL != "" {
+		return fmt.Errorf("%w; the operator of the service must give it the wallet file that has those payments", err)
+	}
+	return fmt.Errorf("%w; pass the wallet file that has those payments as --wallet, or check a statement and pass that sum as --refunded-elsewhere", err)
 }
 
 // readSaleFile reads the output of 'receipt fetch', a signed payment, or the row of a statement that paymentID selects.

@@ -47,8 +47,8 @@ func checkRefundWithKey(f *payerFixture) {
 }
 
 // startRefundService returns the process and its URL.
-func (f *payerFixture) startRefundService() (*exec.Cmd, string) {
-	command := newVoltraCommand(f.T, f.addNetworkFlags([]string{"refund-service", "run", "--key", f.getPath("shop.key"), "--tills", f.getPath("tills"), "--listen", "127.0.0.1:0"})...)
+func (f *payerFixture) startRefundService(flags ...string) (*exec.Cmd, string) {
+	command := newVoltraCommand(f.T, f.addNetworkFlags(append([]string{"refund-service", "run", "--key", f.getPath("shop.key"), "--tills", f.getPath("tills"), "--listen", "127.0.0.1:0"}, flags...))...)
 	output, err := command.StdoutPipe()
 	require.NoError(f, err)
 	require.NoError(f, command.Start())
@@ -86,4 +86,20 @@ func checkRefundService(f *payerFixture) {
 		}, output)
 	}
 	f.requireShopBalance(10000)
+}
+
+// KB1528
+func checkRefundAfterKeyReplacement(f *payerFixture) {
+	salePath, shopKey, recoveryKey, newKey := f.getPath("sale.json"), f.getPath("shop.key"), f.getPath("recovery.key"), f.getPath("new.key")
+	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "send", "--payee", f.shop, "--amount", "100", "--key", f.key)
+	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "send", "--payee", f.shop, "--amount", "10", "--key", f.key, "-o", salePath)
+	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "refund", salePath, "--id", "1", "--amount", "8", "--key", shopKey)
+	f.requireOutput(cli.ExitSuccess, "", "account", "set-recovery-key", strings.TrimSpace(f.requireExit(cli.ExitSuccess, "key", "create", recoveryKey)), "--key", shopKey)
+	f.requireOutput(cli.ExitSuccess, "", "account", "rotate-key", f.shop, "--key", recoveryKey, "--new-key", newKey)
+	refund := []string{"payment", "refund", salePath, "--id", "2", "--key", newKey}
+	f.requireOutput(cli.ExitRefused, client.CodeRefundExceedsSale, refund...)
+	refund = append(refund, "--wallet", f.getPath("other-file"))
+	f.requireFailure(cli.ExitRefused, "--refunded-elsewhere", refund...)
+	f.requireOutput(cli.ExitRefused, client.CodeRefundExceedsSale, append(refund, "--refunded-elsewhere", "8")...)
+	f.requireOutput(cli.ExitSuccess, `"final"`, append(refund, "--refunded-elsewhere", "8", "--amount", "2")...)
 }

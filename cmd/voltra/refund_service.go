@@ -65,25 +65,28 @@ func newAddTillCommand() *cobra.Command {
 
 func newRefundServiceRunCommand() *cobra.Command {
 	var flags walletFlags
-	var directory, address, certificatePath, tlsKeyPath string
+	var directory, address string
+	var certificate serviceCertificate
 	command := &cobra.Command{
 		Use:   "run --key FILE",
 		Short: "Serve POST /v1/refunds until the process is stopped",
 		Long: "Serve POST /v1/refunds until the process is stopped. A till can only pay a verified sale back to its payer, up to the\n" +
 			"amount of the sale and its own daily limit. The sums are in the wallet's file FILE.refunds, so back that up with it.\n" +
-			"An address other than loopback needs TLS, because each request has a token.",
+			"An address other than loopback needs TLS, because each request has a token. SIGHUP reloads the certificate.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			certificate.reloadOnHangup(logger)
+			flags.confirmRefunded = func(payment.Refund) (uint64, bool) { return 0, flags.isConfirmedUnpaid }
 			if _, err := os.ReadDir(directory); err != nil {
 				return cli.NewUsageError("--tills: %w; run 'voltra refund-service add-till' first", err)
 			}
-			listener, url, err := listenForTills(command.Context(), address, certificatePath, tlsKeyPath)
+			listener, url, err := listenForTills(command.Context(), address, &certificate)
 			if err != nil {
 				return err
 			}
 			defer func() { _ = listener.Close() }() // The server closes it too.
 			return flags.runWallet(command, func(_ clientSession, wallet *client.Wallet) error {
-				logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 				server := &http.Server{
 					Handler:     &refundservice.Service{Wallet: wallet, TillDirectory: directory, Logger: logger},
 					ReadTimeout: flags.timeout, WriteTimeout: 3 * flags.timeout, IdleTimeout: time.Minute, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
@@ -95,34 +98,31 @@ func newRefundServiceRunCommand() *cobra.Command {
 	}
 	flags.addFlags(command)
 	flags.addConfirmationFlag(command)
-	command.Flags().Lookup("confirm-unpaid").Usage = "state that no other wallet file makes refunds; needed if another one has made any payment with this key"
+	command.Flags().Lookup("confirm-unpaid").Usage = "state that no other wallet file of the account has ever made a refund or will, also with an earlier key; needed if another one has made any payment"
 	addTillsFlag(command, &directory)
 	command.Flags().StringVar(&address, "listen", "127.0.0.1:7500", "TCP address of the service")
-	command.Flags().StringVar(&certificatePath, "tls-cert", "", "PEM file with the certificate chain")
-	command.Flags().StringVar(&tlsKeyPath, "tls-key", "", "PEM file with the certificate's key")
+	command.Flags().StringVar(&certificate.path, "tls-cert", "", "PEM file with the certificate chain")
+	command.Flags().StringVar(&certificate.keyPath, "tls-key", "", "PEM file with the certificate's key")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return command
 }
 
-func listenForTills(ctx context.Context, address, certificatePath, keyPath string) (listener net.Listener, url string, err error) {
+func listenForTills(ctx context.Context, address string, certificate *serviceCertificate) (listener net.Listener, url string, err error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, "", cli.NewUsageError("--listen: %w", err)
-	} else if certificatePath == "" && !resolved.IP.IsLoopback() {
+	} else if certificate.path == "" && !resolved.IP.IsLoopback() {
 		return nil, "", cli.NewUsageError("--listen %s is not a loopback address, so it needs --tls-cert and --tls-key", address)
 	}
-	config := &tls.Config{Certificates: make([]tls.Certificate, 1)}
-	if certificatePath != "" {
-		if config.Certificates[0], err = tls.LoadX509KeyPair(certificatePath, keyPath); err != nil {
-			return nil, "", err
-		}
+	if err := certificate.loadFiles(); err != nil {
+		return nil, "", err
 	}
 	if listener, err = new(net.ListenConfig).Listen(ctx, "tcp", resolved.String()); err != nil {
 		return nil, "", err
-	} else if certificatePath == "" {
+	} else if certificate.path == "" {
 		return listener, "http://" + listener.Addr().String(), nil
 	}
-	return tls.NewListener(listener, config), "https://" + listener.Addr().String(), nil
+	return tls.NewListener(listener, &tls.Config{GetCertificate: certificate.getCertificate}), "https://" + listener.Addr().String(), nil
 }
 
 // serveUntilCanceled lets the running requests end, each within the timeouts of server.

@@ -33,6 +33,9 @@ func TestRetailCommands(t *testing.T) {
 		{"list of payments", checkPaymentList},
 		{"offline fares", checkOfflineFares},
 		{"key replacement", checkKeyReplacement},
+		{"saved list", checkSavedList},
+		{"refund after a key replacement", checkRefundAfterKeyReplacement},
+		{"certificate of the refund service", checkRefundServiceCertificate},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(newPayerFixture(t, network, walletIndex)) })
 	}

@@ -14,6 +14,7 @@ import (
 
 	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/cli"
+	"voltra.dev/voltra/internal/walletlog"
 	"voltra.dev/voltra/payment"
 )
 
@@ -28,13 +29,14 @@ type walletFlags struct {
 	keyPath, walletPath                     string
 	keepSigned                              bool
 	isConfirmedUnpaid, isConfirmedSubmitted bool
+	confirmRefunded                         func(payment.Refund) (uint64, bool)
 	requiresFile                            bool // a new file would report success for payments that it does not hold
 }
 
 func (f *walletFlags) addFlags(command *cobra.Command) {
 	f.clientFlags.addFlags(command, client.DefaultTimeout)
 	command.Flags().StringVar(&f.keyPath, "key", "", "key file of the payer")
-	command.Flags().StringVar(&f.walletPath, "wallet", "", "file that records the signed payments (default: beside the key, one per network)")
+	command.Flags().StringVar(&f.walletPath, "wallet", "", "file that records the signed payments (default: beside the key, one per network; for a replacement key, that of the earlier key there)")
 }
 
 func (f *walletFlags) addConfirmationFlag(command *cobra.Command) {
@@ -50,17 +52,15 @@ func (f *walletFlags) runWallet(command *cobra.Command, run func(clientSession, 
 		if err != nil {
 			return err
 		}
-		// Two links to one key must share one wallet file.
-		keyPath, err := filepath.EvalSymlinks(f.keyPath)
+		path, err := f.resolveWalletPath(session.network.GetID(), key)
 		if err != nil {
 			return err
 		}
-		path := cmp.Or(f.walletPath, fmt.Sprintf("%s.%.8s.wallet", keyPath, session.network.GetID()))
 		if _, err := os.Stat(path); err != nil && f.requiresFile {
 			return fmt.Errorf("%w: %w", errWalletFile, err)
 		}
 		wallet, err := client.OpenWallet(client.WalletConfig{
-			Client: session.Client, Key: key, KeepSigned: f.keepSigned,
+			Client: session.Client, Key: key, KeepSigned: f.keepSigned, ConfirmRefunded: f.confirmRefunded,
 			Path: path, ConfirmUnpaid: func(payment.Request) bool { return f.isConfirmedUnpaid },
 			ConfirmSubmitted: func([]payment.Signed) bool { return f.isConfirmedSubmitted },
 			OnSettle: func(settlement client.Settlement) {
@@ -81,6 +81,26 @@ func (f *walletFlags) runWallet(command *cobra.Command, run func(clientSession, 
 		}()
 		return run(session, wallet)
 	})
+}
+
+// resolveWalletPath lets a replacement key that has no file of its own continue the file of its account in the same directory.
+func (f *walletFlags) resolveWalletPath(network payment.NetworkID, key *payment.Key) (string, error) {
+	if f.walletPath != "" {
+		return f.walletPath, nil
+	}
+	keyPath, err := filepath.EvalSymlinks(f.keyPath) // Two links to one key must share one wallet file.
+	if err != nil {
+		return "", err
+	}
+	suffix := fmt.Sprintf(".%.8s.wallet", network)
+	if _, err := os.Lstat(keyPath + suffix); !errors.Is(err, os.ErrNotExist) || key.GetPublicKey() == key.GetAddress() {
+		return keyPath + suffix, nil
+	}
+	paths, err := walletlog.FindFiles(filepath.Dir(keyPath), suffix, network, key.GetAddress())
+	if len(paths) > 1 {
+		return "", cli.NewUsageError("earlier keys of the account have the wallet files %s; pass the latest one as --wallet", strings.Join(paths, ", "))
+	}
+	return append(paths, keyPath+suffix)[0], err
 }
 
 func newWalletCommand() *cobra.Command {

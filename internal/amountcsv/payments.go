@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -41,6 +42,22 @@ var errUnstableReference = errors.New(`a spreadsheet can change this value; use 
 type ListedPayment struct {
 	Line    int
 	Request payment.Request
+	// IsLiteral means that the row has its reference as a UUID or as 32 hex digits.
+	IsLiteral bool
+}
+
+// ListQuotedRequests returns the only other requests that a literal row can have had. No spreadsheet computes
+// such a reference, but one can remove the apostrophe that has marked it as text.
+func (p *ListedPayment) ListQuotedRequests() (requests []payment.Request) {
+	for _, text := range listLiteralForms(p.Request.Reference) {
+		requests = append(requests, payment.Request{Payee: p.Request.Payee, Amount: p.Request.Amount, Reference: computeReference("'" + text)})
+	}
+	return requests
+}
+
+func listLiteralForms(reference payment.Reference) []string {
+	text := reference.String()
+	return []string{text, text[:8] + "-" + text[8:12] + "-" + text[12:16] + "-" + text[16:20] + "-" + text[20:]}
 }
 
 // PaymentList is the content of a CSV file of payments.
@@ -77,7 +94,8 @@ func ReadPayments(input io.Reader) (*PaymentList, error) {
 			return nil, fmt.Errorf("line %d: the file has more than %d payments", reader.GetLine(), MaxPaymentCount)
 		}
 		lines[request], list.Total = reader.GetLine(), list.Total+request.Amount
-		list.Payments = append(list.Payments, ListedPayment{reader.GetLine(), request})
+		isLiteral := slices.Contains(listLiteralForms(request.Reference), strings.ToLower(reader.GetText(referenceColumn)))
+		list.Payments = append(list.Payments, ListedPayment{reader.GetLine(), request, isLiteral})
 	}
 	if list.Ambiguity = table.Ambiguity; len(list.Payments) == 0 {
 		return nil, errors.New("the file has no payment")
@@ -85,7 +103,7 @@ func ReadPayments(input io.Reader) (*PaymentList, error) {
 	return list, nil
 }
 
-// parseReference returns the same value after a spreadsheet has saved the file, or an error. Another value would pay the row again.
+// parseReference rejects the values that most spreadsheets change. The caller of ReadPayments detects any other change by the payee and the amount.
 func parseReference(reader *csvfile.Reader) (reference payment.Reference, err error) {
 	text := reader.GetText(referenceColumn)
 	switch isNumber := numberPattern.MatchString(text) && !uuidPattern.MatchString(text); {
@@ -105,6 +123,10 @@ func parseReference(reader *csvfile.Reader) (reference payment.Reference, err er
 	case !textPattern.MatchString(text):
 		return reference, reader.WrapError(referenceColumn, errors.New("expected 1 to 200 ASCII characters, with which a repeated command recognizes the row"))
 	}
+	return computeReference(text), nil
+}
+
+func computeReference(text string) payment.Reference {
 	digest := sha256.Sum256([]byte(referenceDomain + strings.ToLower(strings.Join(strings.Fields(text), " "))))
-	return payment.Reference(digest[:]), nil
+	return payment.Reference(digest[:])
 }

@@ -41,7 +41,7 @@ type certificateStore struct {
 
 // loadCertificate keeps the current certificate if it fails.
 func (s *certificateStore) loadCertificate() error {
-	certificate, err := readKeyPair(s.settings.TLSCertificatePath, s.settings.TLSKeyPath)
+	certificate, err := ReadKeyPair(s.settings.TLSCertificatePath, s.settings.TLSKeyPath)
 	if err != nil {
 		return fmt.Errorf("api.tls_certificate_path and api.tls_key_path: %w", err)
 	}
@@ -49,7 +49,8 @@ func (s *certificateStore) loadCertificate() error {
 	return nil
 }
 
-func readKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
+// ReadKeyPair reads a certificate chain and its key from PEM files of a limited size.
+func ReadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
 	chain, err := readPEMFile(certificatePath)
 	if err != nil {
 		return tls.Certificate{}, err

@@ -59,7 +59,7 @@ func loadRegisterTLS(settings *config.Fencing) (*tls.Config, error) {
 		}
 	}
 	if settings.TLSCertificatePath != "" {
-		certificate, err := readKeyPair(settings.TLSCertificatePath, settings.TLSKeyPath)
+		certificate, err := ReadKeyPair(settings.TLSCertificatePath, settings.TLSKeyPath)
 		if err != nil {
 			return nil, fmt.Errorf("fencing.tls_certificate_path and fencing.tls_key_path: %w", err)
 		}

@@ -57,12 +57,7 @@ func (s *Service) serveRefund(writer http.ResponseWriter, request *http.Request)
 		s.writeFailure(writer, err)
 		return
 	}
-	var refund payment.Refund
-	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBodyBytes))
-	decoder.DisallowUnknownFields()
-	if err = decoder.Decode(&refund); err == nil {
-		err = refund.Validate()
-	}
+	refund, err := readRefund(http.MaxBytesReader(writer, request.Body, maxBodyBytes))
 	if err != nil {
 		writeProblem(writer, http.StatusBadRequest, "malformed", err.Error())
 		return

@@ -51,6 +51,13 @@ func TestOnlyAValidRequestOfAListedTillReachesTheWallet(t *testing.T) {
 	for _, invalid := range []string{"", "{}", strings.Replace(body, `"100"`, `"0"`, 1), strings.Replace(body, `"a"`, `"a b"`, 1), strings.Repeat(" ", maxBodyBytes) + body} {
 		requireStatus(http.StatusBadRequest, token, invalid)
 	}
+	withField := func(field string) string { return strings.TrimSuffix(body, "}") + "," + field + "}" }
+	for _, ambiguous := range []string{ // KB1529
+		body + body, body + "x", body + strings.Repeat(" ", maxBodyBytes), withField(`"amount":"300"`), withField(`"Amount":"300"`), withField(`"\u0061mount":"300"`),
+		withField(`"receipt":{"epoch":1,"epoch":2}`), withField(`"receipt":` + strings.Repeat("[", 1<<20)),
+	} {
+		requireStatus(http.StatusBadRequest, token, ambiguous)
+	}
 	require.NoError(t, os.Remove(filepath.Join(service.TillDirectory, "till-1.json")))
 	requireStatus(http.StatusUnauthorized, token, body)
 	require.Equal(t, []client.Till{till}, wallet.tills)

@@ -167,15 +167,33 @@ func (x *saleIndex) createFile(source []byte, addContent func(*bbolt.DB) error) 
 	return err
 }
 
-func (x *saleIndex) findSale(key walletstate.SaleKey) (record walletstate.Record, isFound bool, err error) {
-	if x.database == nil {
-		return walletstate.Record{}, false, nil
+// checkGeneration detects a copy onto the open file, which bbolt reads through a mapping.
+func (x *saleIndex) checkGeneration(transaction *bbolt.Tx) error {
+	if generation := transaction.Bucket(metaBucket).Sequence(); generation != x.generation {
+		return fmt.Errorf("the file was replaced while it was open (generation %d, expected %d); %s", generation, x.generation, recoveryAdvice)
 	}
-	err = x.runGuarded(func() error {
-		return x.database.View(func(transaction *bbolt.Tx) (err error) {
-			record, isFound, err = readSale(transaction, key)
-			return err
+	return nil
+}
+
+// viewSales does not call read if there is no file.
+func (x *saleIndex) viewSales(read func(*bbolt.Tx) error) error {
+	if x.database == nil {
+		return nil
+	}
+	return x.runGuarded(func() error {
+		return x.database.View(func(transaction *bbolt.Tx) error {
+			if err := x.checkGeneration(transaction); err != nil {
+				return err
+			}
+			return read(transaction)
 		})
+	})
+}
+
+func (x *saleIndex) findSale(key walletstate.SaleKey) (record walletstate.Record, isFound bool, err error) {
+	err = x.viewSales(func(transaction *bbolt.Tx) (err error) {
+		record, isFound, err = readSale(transaction, key)
+		return err
 	})
 	return record, isFound, err
 }
@@ -192,6 +210,9 @@ func (x *saleIndex) addSales(records []walletstate.Record, cutoff uint64, source
 			}
 		}
 		return x.database.Update(func(transaction *bbolt.Tx) error {
+			if err := x.checkGeneration(transaction); err != nil {
+				return err
+			}
 			for index := range records {
 				if err := writeSale(transaction, &records[index]); err != nil {
 					return err

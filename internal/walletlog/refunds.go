@@ -1,19 +1,21 @@
 package walletlog
 
-// The refunds of a wallet are a bbolt database beside the log. Each value ends with the CRC-32C of its key and itself.
+// The refunds of a wallet are a bbolt database beside the log. refund_values.go has the checksums.
 //
 //	refunds: sale's reference 16 | refund ID -> RefundEntry as JSON; the bucket's sequence counts the reservations
 //	sums:    "s" | sale ID 32, or "t" | Unix day u64 | till -> the reserved and paid amount, as JSON
+//	digests: see digest_tree.go; new in version 2
+//	meta:    "owner" -> network_id 32 | payer 32, "digest" -> the root of the digests; new in version 2
 //
 // An amount is reserved before its payment is signed, and is released only once no payment of it can apply.
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
+	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -27,6 +29,8 @@ const RefundsSuffix = ".refunds"
 var refundsBucket, sumsBucket = []byte("refunds"), []byte("sums")
 
 var errCorruptRefunds = errors.New("the file is corrupt, so the wallet cannot tell which refunds it has paid; restore a current copy")
+
+var errReplacedRefunds = errors.New("the file was moved, deleted or replaced while it was open; no refund is signed until the wallet is opened again with a current copy")
 
 // RefundEntry is one reserved or paid refund.
 type RefundEntry struct {
@@ -62,6 +66,12 @@ type Refunds struct {
 	path     string
 	database *bbolt.DB
 	log      *Log
+
+	mutex sync.Mutex // serializes the transactions, and guards the following fields
+	// fileInfo and transactionID describe the file after the last transaction. bbolt reads it through a mapping, so it would follow a copy onto it.
+	fileInfo      os.FileInfo
+	transactionID int
+	failure       error
 }
 
 // OpenRefunds opens or creates the refunds of the log, whose lock covers them.
@@ -71,13 +81,22 @@ func (l *Log) OpenRefunds() (*Refunds, error) {
 		if r.database, err = openDatabase(r.path); err != nil {
 			return err
 		}
-		return r.database.Update(func(transaction *bbolt.Tx) error {
+		return r.commitUpdate(func(transaction *bbolt.Tx) error {
 			refunds, refundsError := transaction.CreateBucketIfNotExists(refundsBucket)
 			_, sumsError := transaction.CreateBucketIfNotExists(sumsBucket)
 			if refundsError == nil && refunds.Sequence() < l.refundCount.Load() {
 				return fmt.Errorf("the file is missing or older than the wallet file (%d refunds, expected %d); copy both files together", refunds.Sequence(), l.refundCount.Load())
 			}
-			return errors.Join(refundsError, sumsError)
+			if err := errors.Join(refundsError, sumsError); err != nil {
+				return err
+			}
+			meta := transaction.Bucket(metaBucket)
+			if meta == nil {
+				return migrateRefunds(transaction, l.account)
+			} else if len(meta.Get(ownerKey)) != ownerSize {
+				return errCorruptRefunds
+			}
+			return l.account.checkEncoded(meta.Get(ownerKey))
 		})
 	})
 	if err != nil && r.database != nil {
@@ -94,11 +113,11 @@ func (r *Refunds) runGuarded(operation func() error) error {
 
 // FindRefund returns the entry with the SaleReference and the ID of selected, or nil, and the sums of selected.
 func (r *Refunds) FindRefund(selected *RefundEntry) (stored *RefundEntry, sums RefundSums, err error) {
-	err = r.runGuarded(func() error {
+	err = r.runChecked(func() error {
 		return r.database.View(func(transaction *bbolt.Tx) error {
 			var sumsError error
 			sums, sumsError = readSums(transaction, selected)
-			return errors.Join(sumsError, readValue(transaction.Bucket(refundsBucket), selected.encodeKey(), &stored))
+			return errors.Join(sumsError, readValue(transaction, refundsBucket, selected.encodeKey(), &stored))
 		})
 	})
 	return stored, sums, err
@@ -112,17 +131,16 @@ func (r *Refunds) ReserveRefund(added *RefundEntry, isAllowed func(RefundSums) b
 			return err
 		}
 		sums = RefundSums{sums.Sale + added.Amount, sums.Till + added.Amount}
-		refunds := transaction.Bucket(refundsBucket)
-		count, err := refunds.NextSequence()
-		transaction.OnCommit(func() { r.log.refundCount.Store(count) }) // Concurrent commits can store an earlier count, which is valid too.
-		return errors.Join(err, writeSums(transaction, added, sums), writeValue(refunds, added.encodeKey(), added))
+		count, err := transaction.Bucket(refundsBucket).NextSequence()
+		transaction.OnCommit(func() { r.log.refundCount.Store(count) })
+		return errors.Join(err, writeSums(transaction, added, sums), writeValue(transaction, refundsBucket, added.encodeKey(), added))
 	})
 }
 
 // RecordPayment stores the field Paid of a reserved entry.
 func (r *Refunds) RecordPayment(paid *RefundEntry) error {
 	return r.updateFile(func(transaction *bbolt.Tx) error {
-		return writeValue(transaction.Bucket(refundsBucket), paid.encodeKey(), paid)
+		return writeValue(transaction, refundsBucket, paid.encodeKey(), paid)
 	})
 }
 
@@ -131,12 +149,54 @@ func (r *Refunds) ReleaseRefund(released *RefundEntry) error {
 	return r.updateFile(func(transaction *bbolt.Tx) error {
 		sums, err := readSums(transaction, released)
 		sums = RefundSums{sums.Sale - released.Amount, sums.Till - released.Amount}
-		return errors.Join(err, writeSums(transaction, released, sums), transaction.Bucket(refundsBucket).Delete(released.encodeKey()))
+		return errors.Join(err, writeSums(transaction, released, sums), deleteValue(transaction, refundsBucket, released.encodeKey()))
 	})
 }
 
 func (r *Refunds) updateFile(update func(*bbolt.Tx) error) error {
-	return r.runGuarded(func() error { return r.database.Update(update) })
+	return r.runChecked(func() error { return r.commitUpdate(update) })
+}
+
+func (r *Refunds) commitUpdate(update func(*bbolt.Tx) error) error {
+	err := r.database.Update(func(transaction *bbolt.Tx) error {
+		id := transaction.ID()
+		transaction.OnCommit(func() { r.transactionID = id })
+		return update(transaction)
+	})
+	if err != nil {
+		return err
+	}
+	info, err := os.Stat(r.path)
+	if err == nil && (r.fileInfo == nil || os.SameFile(info, r.fileInfo)) {
+		r.fileInfo = info
+	}
+	return err
+}
+
+// runChecked runs operation unless the file has ever differed from the one that the last transaction has left.
+func (r *Refunds) runChecked(operation func() error) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.runGuarded(func() error {
+		if r.failure != nil {
+			return r.failure
+		}
+		r.failure = errReplacedRefunds // It stays after a panic, which can leave the locks of bbolt held.
+		if info, err := os.Stat(r.path); err != nil || !os.SameFile(info, r.fileInfo) || info.Size() < r.fileInfo.Size() {
+			return r.failure
+		}
+		if r.failure = r.database.View(r.checkTransactionID); r.failure != nil {
+			return r.failure
+		}
+		return operation()
+	})
+}
+
+func (r *Refunds) checkTransactionID(transaction *bbolt.Tx) error {
+	if transaction.ID() != r.transactionID {
+		return errReplacedRefunds
+	}
+	return nil
 }
 
 // Close closes the file.
@@ -144,32 +204,11 @@ func (r *Refunds) Close() error { return r.database.Close() }
 
 func readSums(transaction *bbolt.Tx, entry *RefundEntry) (sums RefundSums, err error) {
 	saleKey, tillKey := entry.encodeSumKeys()
-	bucket := transaction.Bucket(sumsBucket)
-	err = errors.Join(readValue(bucket, saleKey, &sums.Sale), readValue(bucket, tillKey, &sums.Till))
+	err = errors.Join(readValue(transaction, sumsBucket, saleKey, &sums.Sale), readValue(transaction, sumsBucket, tillKey, &sums.Till))
 	return sums, err
 }
 
 func writeSums(transaction *bbolt.Tx, entry *RefundEntry, sums RefundSums) error {
 	saleKey, tillKey := entry.encodeSumKeys()
-	bucket := transaction.Bucket(sumsBucket)
-	return errors.Join(writeValue(bucket, saleKey, sums.Sale), writeValue(bucket, tillKey, sums.Till))
-}
-
-// readValue leaves destination unchanged if key is absent.
-func readValue(bucket *bbolt.Bucket, key []byte, destination any) error {
-	value := bucket.Get(key)
-	if value == nil {
-		return nil
-	} else if len(value) < crc32.Size || !hasValidCRC(slices.Concat(key, value)) {
-		return errCorruptRefunds
-	}
-	return json.Unmarshal(value[:len(value)-crc32.Size], destination)
-}
-
-func writeValue(bucket *bbolt.Bucket, key []byte, value any) error {
-	encoded, err := json.Marshal(value)
-	if err != nil {
-		return fmt.Errorf("encode refund: %w", err)
-	}
-	return bucket.Put(key, appendCRC(slices.Concat(key, encoded), 0)[len(key):])
+	return errors.Join(writeValue(transaction, sumsBucket, saleKey, sums.Sale), writeValue(transaction, sumsBucket, tillKey, sums.Till))
 }

@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"voltra.dev/voltra/internal/walletstate"
+	"voltra.dev/voltra/payment"
 )
 
 // headKey is below the key of every sale, because its reference is not zero.
@@ -73,6 +74,25 @@ func readSale(transaction *bbolt.Tx, key walletstate.SaleKey) (record walletstat
 		return walletstate.Record{}, false, cmp.Or(err, errCorruptIndex)
 	}
 	return record, true, nil
+}
+
+// FindPayment returns the payment of the first sale in the index that has payee and amount and that isSought accepts, or nil.
+func (l *Log) FindPayment(payee payment.Address, amount uint64, isSought func(*walletstate.Record) bool) (found *payment.Signed, err error) {
+	start := encodeSaleKey(walletstate.SaleKey{Payee: payee, Amount: amount})
+	err = l.index.viewSales(func(transaction *bbolt.Tx) error {
+		sales := transaction.Bucket(salesBucket)
+		node, err := findPredecessor(sales, start)
+		for err == nil && found == nil && bytes.HasPrefix(node.nextKey, start[:len(start)-len(payment.Reference{})]) {
+			if node, err = decodeNode(node.nextKey, sales.Get(node.nextKey)); err == nil {
+				err = checkDigest(transaction, node.key, node.record)
+			}
+			if record, isValid := decodeIndexedRecord(node.record); isValid && isSought(&record) {
+				found = &record.Signed
+			}
+		}
+		return err
+	})
+	return found, err
 }
 
 // getExpiryKey returns nil if the record is invalid.

@@ -38,13 +38,7 @@ func (e AmountSearchEnded) applyTo(m *Machine) {
 	}
 }
 
-// cancelSecondPayment cancels a pending payment that the ledger would apply beside the proven one. The purchase then replaces it by a duplicate.
-func (p *purchase) cancelSecondPayment(m *Machine, sale *entry) (isCancelling bool) {
-	if !p.search.isPaid || p.hasLedgerRequest(sale) {
-		return false
-	}
-	m.storeFlag(sale, &sale.IsSuperseded, true)
-	p.stage, p.submitted, p.replaceable, p.isRepeat = stageOutcome, sale, sale, false
-	m.startTask(sale, Task{Kind: TaskCancel, Call: p.Call})
-	return true
+// isSecondPayment reports whether the ledger would apply a pending payment beside the proven one.
+func (p *purchase) isSecondPayment(sale *entry) bool {
+	return p.search.isPaid && !p.hasLedgerRequest(sale)
 }

@@ -1,6 +1,6 @@
 package walletstate
 
-// These scenarios run two files on the same requests. TestWriteTraces adds them to the traces of the TypeScript wallet.
+// These scenarios run two files or two keys on the same requests. TestWriteTraces adds them to the traces of the TypeScript wallet.
 
 import (
 	"fmt"
@@ -97,6 +97,25 @@ func (m *model) runChosenAmounts() {
 	}
 }
 
+// runKeyReplacement continues a file whose earlier key has left a pending payment.
+func (m *model) runKeyReplacement() {
+	device, request := m.devices[0], m.newRequest(2, m.random.IntN(2) == 0)
+	request.LastEpoch = min(request.LastEpoch, m.getEpoch()+100)
+	m.startPurchase(device, StartPurchase{Request: request})
+	m.runTask(device)
+	earlier := device.machine.ListPending()[0].Signed.Payment
+	m.mayCancel[earlier], m.key = true, payment.NewKey([32]byte{3}).WithAccount(payerKey.GetAddress())
+	m.now = m.now.Add(time.Second)
+	m.openFile(device, false)
+	if request.LastEpoch != 0 || m.random.IntN(2) == 0 {
+		request = m.newRequest(2, false)
+	}
+	m.startPurchase(device, StartPurchase{Request: request})
+	m.runUntilIdle(device)
+	status, _ := m.getStatus(earlier)
+	require.Equal(m.t, []any{payment.StatusRefused, StateFinal}, []any{status, device.lastReply.Record.State})
+}
+
 func runScenario(t *testing.T, scenario func(*model)) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { scenario(newModel(t, modelCase{2, false}, seed, nil)) })
@@ -111,4 +130,9 @@ func TestFilesThatStartTogetherPayEachRequestOnce(t *testing.T) {
 // KB1502
 func TestFilesPayOneChosenAmountAfterAnyAttempt(t *testing.T) {
 	runScenario(t, (*model).runChosenAmounts)
+}
+
+// KB1710
+func TestReplacementKeyCancelsThePendingPaymentOfTheEarlierKey(t *testing.T) {
+	runScenario(t, (*model).runKeyReplacement)
 }

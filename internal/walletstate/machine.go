@@ -4,6 +4,7 @@
 package walletstate
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -73,12 +74,19 @@ func New(config Config, content Content) *Machine {
 	}
 	entries := map[payment.Signature]*entry{}
 	for _, record := range content.Records {
+		record.IsSuperseded = record.IsSuperseded || m.hasReplacedSigner(&record) && !record.isHandedOver()
 		if entries[record.Signed.Signature] == nil {
 			entries[record.Signed.Signature] = m.addEntry(&record)
 		}
 		m.setRecord(entries[record.Signed.Signature], record)
 	}
 	return m
+}
+
+// hasReplacedSigner reports whether a payment is pending with the signature of an earlier key. It can only block the later ones, so the wallet cancels it.
+func (m *Machine) hasReplacedSigner(record *Record) bool {
+	publicKey := m.config.Key.GetPublicKey()
+	return record.State == StatePending && publicKey != m.config.Key.GetAddress() && record.Signed.GetSigner() != publicKey
 }
 
 // Step applies an event at the device's time now.
@@ -167,6 +175,25 @@ func (m *Machine) FindSale(key SaleKey) (record Record, isFound bool) {
 		return sale.Record, true
 	}
 	return Record{}, false
+}
+
+// IterateSales yields each record that FindSale can return, in any order.
+func (m *Machine) IterateSales() iter.Seq[Record] {
+	return func(yield func(Record) bool) {
+		for _, sale := range m.sales {
+			if !yield(sale.Record) {
+				return
+			}
+		}
+	}
+}
+
+// GetSkippedTime returns when the wallet last found a coin that it had not spent itself, or the zero time.
+func (m *Machine) GetSkippedTime() time.Time {
+	if m.counters.SkippedAtMillis == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(m.counters.SkippedAtMillis)
 }
 
 // SplitSettled returns the resolved sales, and the shortest file that holds the rest of the durable state.

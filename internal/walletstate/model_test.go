@@ -57,6 +57,7 @@ type model struct {
 	ledgerModel
 	modelCase
 	t          *testing.T
+	key        *payment.Key // of the next openFile
 	random     *rand.Rand
 	devices    []*modelDevice
 	requests   []payment.Request
@@ -91,7 +92,7 @@ func (m *model) openFile(device *modelDevice, keepsSigned bool) {
 			content.Records = append(content.Records, write.Record)
 		}
 	}
-	device.machine = New(Config{Network: network, Key: payerKey, Retention: 31 * 24 * time.Hour, KeepSigned: keepsSigned, TrustsGateways: device.trustsGateways}, content)
+	device.machine = New(Config{Network: network, Key: m.key, Retention: 31 * 24 * time.Hour, KeepSigned: keepsSigned, TrustsGateways: device.trustsGateways}, content)
 	device.tasks, device.heldTasks, device.calls = nil, nil, nil
 	m.traceOpen(device, content)
 	m.t.Logf("device %d: open, KeepSigned %v, %+v", slices.Index(m.devices, device), keepsSigned, content.Counters)
@@ -449,7 +450,7 @@ func runModel(t *testing.T, selected modelCase, seed uint64) { runTracedModel(t,
 
 func newModel(t *testing.T, selected modelCase, seed uint64, trace *json.Encoder) *model {
 	m := &model{
-		ledgerModel: ledgerModel{now: startTime, settlements: map[payment.RequestID]payment.Payment{}}, modelCase: selected, t: t, trace: trace,
+		ledgerModel: ledgerModel{now: startTime, settlements: map[payment.RequestID]payment.Payment{}}, modelCase: selected, t: t, trace: trace, key: payerKey,
 		random: rand.New(rand.NewPCG(seed, 0)), mayCancel: map[payment.Payment]bool{}, isConfirmed: map[payment.Reference]bool{},
 	}
 	for range selected.deviceCount {

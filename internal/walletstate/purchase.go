@@ -111,7 +111,10 @@ func (p *purchase) advance(m *Machine, isInterrupted bool) Reply {
 		return m.awaitTask()
 	case sale == nil:
 		return p.signNewPayment(m)
-	case p.cancelSecondPayment(m, sale):
+	case p.isSecondPayment(sale), m.hasReplacedSigner(&sale.Record): // Its refusal restarts the purchase.
+		m.storeFlag(sale, &sale.IsSuperseded, true)
+		p.stage, p.submitted, p.replaceable, p.isRepeat = stageOutcome, sale, sale, false
+		m.startTask(sale, Task{Kind: TaskCancel, Call: p.Call})
 		return Reply{}
 	}
 	if p.IsHandOver && !m.isUsableByShop(sale) {

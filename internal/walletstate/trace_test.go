@@ -135,7 +135,7 @@ func (m *model) traceOpen(device *modelDevice, content Content) {
 	config := device.machine.config
 	require.NoError(m.t, m.trace.Encode(traceObject{
 		"device": slices.Index(m.devices, device), "counters": convertCounters(content.Counters), "records": convertElements(records, convertRecord),
-		"config": traceObject{"networkId": network, "retentionMillis": config.Retention.Milliseconds(), "keepsSigned": config.KeepSigned, "trustsGateways": config.TrustsGateways},
+		"keyByte": m.key.GetSeed()[0], "config": traceObject{"networkId": network, "retentionMillis": config.Retention.Milliseconds(), "keepsSigned": config.KeepSigned, "trustsGateways": config.TrustsGateways},
 	}))
 }
 
@@ -161,5 +161,6 @@ func TestWriteTraces(t *testing.T) {
 		}
 		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runConcurrentLists()
 		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runChosenAmounts()
+		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runKeyReplacement()
 	}
 }

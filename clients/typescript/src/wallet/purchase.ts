@@ -59,7 +59,7 @@ export class Purchase {
     const isSearching = this.#advanceSearch();
     const reply = (await preparation.advanceStages()) ?? (isSearching ? m.awaitTask() : undefined);
     if (reply || !sale) return reply ?? this.#signNewPayment();
-    if (this.#search === "paid" && !this.#hasLedgerRequest(sale)) return this.#cancelSecondPayment(sale);
+    if ((this.#search === "paid" && !this.#hasLedgerRequest(sale)) || m.hasReplacedSigner(sale.record)) return this.#cancelPayment(sale);
     if (isHandOver && !preparation.isUsableByShop(sale)) return failCall("outcomeUnknown", { record: sale.record });
     if (preparation.lacksCheckpoint) return failCall("distantLastEpoch", { record: sale.record });
     if (isHandOver) {
@@ -81,8 +81,8 @@ export class Purchase {
     return true;
   }
 
-  /** Cancels a pending payment that the ledger would apply beside the proven one. The call then replaces it by a duplicate. */
-  #cancelSecondPayment(sale: Entry): Reply {
+  /** Cancels a pending payment that the ledger would apply beside the proven one, or that has an earlier key. Its refusal restarts the call. */
+  #cancelPayment(sale: Entry): Reply {
     this.m.storeFlag(sale, "isSuperseded", true);
     [this.#awaited, this.#submitted, this.#replaceable, this.#isRepeat] = ["outcome", sale, sale, false];
     startTask(this.m, sale, "cancel", { call: this.start.call });

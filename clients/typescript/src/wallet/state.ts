@@ -73,8 +73,13 @@ export class WalletState {
     const entries = new Map<string, Entry>();
     for (const record of records) {
       if (!entries.has(record.paymentId)) entries.set(record.paymentId, this.#addEntry(record));
-      this.setRecord(entries.get(record.paymentId)!, record);
+      this.setRecord(entries.get(record.paymentId)!, this.hasReplacedSigner(record) && record.handedOverAtMillis === 0 ? { ...record, isSuperseded: true } : record);
     }
+  }
+
+  /** Reports whether a payment is pending with the signature of an earlier key. It can only block the later ones, so the wallet cancels it. */
+  hasReplacedSigner({ state, signed }: PaymentRecord): boolean {
+    return state === "pending" && this.config.key.signer !== undefined && signed.signer !== this.config.key.signer;
   }
 
   #addEntry(record: PaymentRecord): Entry {

@@ -28,6 +28,8 @@ async function convertRecord(fields) {
   return { ...record, requestKey: record.signed.ranged ? await computeRequestKey(record.signed, record.signed.ranged) : "" };
 }
 
+const importKey = (firstByte) => Key.importSeed(Uint8Array.from({ length: 32 }, (_, index) => (index === 0 ? firstByte : 0)));
+
 function convertEvent({ request, paidAmount = 0, ...event }) {
   return { ...event, paidAmount: BigInt(paidAmount) || undefined, request: request && { ...request, amount: BigInt(request.amount), minAmount: BigInt(request.minAmount) || undefined, lastEpoch: request.lastEpoch || undefined } };
 }
@@ -37,12 +39,12 @@ test("the wallet takes the steps of the Go wallet", async (context) => {
   context.after(() => rmSync(directory, { recursive: true }));
   const path = join(directory, "traces.jsonl");
   execFileSync("go", ["test", "./internal/walletstate", "-run", "^TestWriteTraces$", "-model-seeds", SEED_COUNT, "-trace-output", path], { cwd: fileURLToPath(new URL("../../../..", import.meta.url)) });
-  const [key, machines, failures] = [await Key.importSeed(Uint8Array.from({ length: 32 }, (_, index) => (index === 0 ? 2 : 0))), [], new Set()];
+  const [{ address }, machines, failures] = [await importKey(2), [], new Set()];
   let stepCount = 0;
   for await (const line of createInterface({ input: createReadStream(path) })) {
-    const { device, config, counters, records, nowMillis, event, actions } = JSON.parse(line);
+    const { device, keyByte, config, counters, records, nowMillis, event, actions } = JSON.parse(line);
     if (config) {
-      machines[device] = new Machine({ ...config, key }, { counters, records: await Promise.all(records.map(convertRecord)) });
+      machines[device] = new Machine({ ...config, key: (await importKey(keyByte)).withAccount(address) }, { counters, records: await Promise.all(records.map(convertRecord)) });
       continue;
     }
     const actual = await machines[device].applyEvent(nowMillis, convertEvent(event));

@@ -61,8 +61,8 @@ export class Purchase {
         const reply = (await preparation.advanceStages()) ?? (isSearching ? m.awaitTask() : undefined);
         if (reply || !sale)
             return reply ?? this.#signNewPayment();
-        if (this.#search === "paid" && !this.#hasLedgerRequest(sale))
-            return this.#cancelSecondPayment(sale);
+        if ((this.#search === "paid" && !this.#hasLedgerRequest(sale)) || m.hasReplacedSigner(sale.record))
+            return this.#cancelPayment(sale);
         if (isHandOver && !preparation.isUsableByShop(sale))
             return failCall("outcomeUnknown", { record: sale.record });
         if (preparation.lacksCheckpoint)
@@ -84,7 +84,7 @@ export class Purchase {
         m.searches.set(m.lastTaskId, (amount) => ([this.#search, start.request] = amount ? ["paid", { ...start.request, amount }] : ["unpaid", start.request]));
         return true;
     }
-    #cancelSecondPayment(sale) {
+    #cancelPayment(sale) {
         this.m.storeFlag(sale, "isSuperseded", true);
         [this.#awaited, this.#submitted, this.#replaceable, this.#isRepeat] = ["outcome", sale, sale, false];
         startTask(this.m, sale, "cancel", { call: this.start.call });

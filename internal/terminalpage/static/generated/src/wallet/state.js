@@ -50,8 +50,11 @@ export class WalletState {
         for (const record of records) {
             if (!entries.has(record.paymentId))
                 entries.set(record.paymentId, this.#addEntry(record));
-            this.setRecord(entries.get(record.paymentId), record);
+            this.setRecord(entries.get(record.paymentId), this.hasReplacedSigner(record) && record.handedOverAtMillis === 0 ? { ...record, isSuperseded: true } : record);
         }
+    }
+    hasReplacedSigner({ state, signed }) {
+        return state === "pending" && this.config.key.signer !== undefined && signed.signer !== this.config.key.signer;
     }
     #addEntry(record) {
         const [added, key] = [new Entry({ ...record, state: "discarded", isVoidUnknown: false }), getRecordKey(record)];
