@@ -24,6 +24,7 @@ func newNodeCommand() *cobra.Command {
 	command.AddCommand(newNodeRunCommand())
 	command.AddCommand(newNodeStatusCommand())
 	command.AddCommand(newNodeVouchCommand())
+	command.AddCommand(newNodeChecksumCommand())
 	return command
 }
 
@@ -88,63 +89,6 @@ recovers from the others. Formatted directories can start the chain a second tim
 			return err
 		}
 		return cli.Print(command, map[string]any{"data_directory": directory, "formatted": true}, fmt.Sprintf("Formatted %s.", directory))
-	}
-	return command
-}
-
-func newNodeVouchCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "vouch",
-		Short: "Let a stopped validator vote again in a network that has no quorum without it",
-		Long: `Let a stopped validator vote again in a network that has no quorum without it.
-
-A data directory that was erased, damaged, copied or restored is marked stale. Its
-validator votes only after the others have formed new checkpoints. If fewer than a
-quorum of disks are intact, no checkpoint can form until operators run this command.
-
---disk-is-current: the directory holds all that this validator last wrote. That is
-true of a complete copy that was made after the validator's last stop, and of an original
-that was never rolled back, if too few validators can confirm it in the stale test.
-It is refused if a start has found that the directory is empty, is a copy from before
-the first start, or lacks votes or checkpoints.
-Update an earlier copy only with rsync --checksum.
-
---accept-lost-votes: the directory can lack votes, so this validator counts as faulty
-for the next three checkpoints; above 128 validators, its replies to the others' stale
-tests do so for n/8 + 24. First run every validator until all show the same
-checkpoint. Then use this flag on only as many validators as a quorum lacks.
-Until those checkpoints have formed, this validator votes only for one that keeps
-the final payments of every running validator.
-
-Neither flag overrides a fencing register: a directory that is behind its register
-is refused, or is marked stale again by the next start.`,
-		Args: cobra.NoArgs,
-	}
-	configPath := addConfigFlag(command)
-	isCurrent := command.Flags().Bool("disk-is-current", false, "confirm that the data directory holds all of this validator's votes")
-	acceptsLostVotes := command.Flags().Bool("accept-lost-votes", false, "confirm that this validator may vote although it has lost votes")
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		if *isCurrent == *acceptsLostVotes {
-			return cli.NewUsageError("either --disk-is-current or --accept-lost-votes is required, because vouching for an old disk is unsafe")
-		}
-		configuration, err := config.Load(*configPath)
-		if err != nil {
-			return err
-		}
-		directory := configuration.Storage.DataDirectory
-		vouchForDirectory := storage.Vouch
-		if *acceptsLostVotes {
-			vouchForDirectory = storage.VouchWithLostVotes
-		}
-		if err := vouchForDirectory(directory); err != nil {
-			return err
-		}
-		condition := ""
-		if configuration.Fencing.IsEnabled() {
-			condition = ", unless it is behind its fencing register"
-		}
-		return cli.Print(command, map[string]any{"data_directory": directory, "vouched": true},
-			fmt.Sprintf("The next start treats %s as current%s.", directory, condition))
 	}
 	return command
 }

@@ -138,10 +138,11 @@ func TestImageIsStaleDespiteAVouch(t *testing.T) {
 	require.ErrorIs(t, storage.Vouch(image), storage.ErrBehindRegister)
 	require.ErrorIs(t, storage.VouchWithLostVotes(image), storage.ErrBehindRegister)
 	require.NoError(t, storage.ReplaceRegister(image, validator.register.resetValue))
-	require.NoError(t, storage.VouchWithLostVotes(image))
+	_, err := storage.VouchForDirectory(image, storage.VouchRequest{AcceptsLostVotes: true, RestartsChain: true})
+	require.NoError(t, err)
 	require.Equal(t, startResult{}, validator.startOn(t, image))
 
-	_, err := validator.openGuard()
+	_, err = validator.openGuard()
 	require.ErrorContains(t, err, "fencing.endpoints is empty")
 	require.NoError(t, RemoveRegister(validator.options.Config))
 	_, err = validator.openGuard()

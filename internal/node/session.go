@@ -181,6 +181,7 @@ func (s *session) newMachine(recovery *storage.Recovery, missingVoteEpoch uint64
 		IsStale:           recovery.IsStale,
 		IsVouched:         n.vouch.recordOpen(recovery),
 		HasLostVotes:      recovery.HasLostVotes,
+		AwaitsOffline:     recovery.AwaitsOffline,
 		MissingVoteEpoch:  missingVoteEpoch,
 		RecoveredNumber:   recovery.RecoveredNumber,
 		Reservations:      recovery.Reservations,

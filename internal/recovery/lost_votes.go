@@ -187,7 +187,7 @@ func (m *Machine) OmitsStatuses(now, appliedAt time.Time) bool {
 }
 
 // CheckApprovals returns an error if a prepare vote for proposal lacks an approval.
-// It takes a surviving disk for offline only if it has never answered this start. One that falls silent can be paused or restarting.
+// It skips a validator only without Config.AwaitsOffline, and if that has never answered this start. One that falls silent can be paused or restarting.
 func (m *Machine) CheckApprovals(proposal *checkpoint.Proposal) error {
 	state := &m.lostVotes
 	if !m.hasLostVotes() {
@@ -196,7 +196,7 @@ func (m *Machine) CheckApprovals(proposal *checkpoint.Proposal) error {
 	if m.isArchived(proposal.Epoch) {
 		return fmt.Errorf("it has lost votes, and its archive can hold another checkpoint %d; see \"Restore from an archive\" in docs/operations.md", proposal.Epoch)
 	}
-	hasTimedOut := !state.quorumTime.IsZero() && m.env.GetTime().Sub(state.quorumTime) >= StalledNetworkTimeout
+	hasTimedOut := !m.config.AwaitsOffline && !state.quorumTime.IsZero() && m.env.GetTime().Sub(state.quorumTime) >= StalledNetworkTimeout
 	var missing []protocol.ValidatorIndex
 	for peer := protocol.ValidatorIndex(0); int(peer) < m.validatorCount && len(missing) < maxNamedValidators; peer++ {
 		answer, hasAnswered := state.approvals[peer]
@@ -208,5 +208,9 @@ func (m *Machine) CheckApprovals(proposal *checkpoint.Proposal) error {
 	if len(missing) == 0 {
 		return nil
 	}
-	return fmt.Errorf("it has lost votes, and validators %v, which can hold final payments, have not approved the proposal; see \"Stale disks\" in docs/operations.md", missing)
+	advice := ""
+	if m.config.AwaitsOffline && len(state.approvals) < m.validatorCount {
+		advice = "; start every validator, also on an empty directory, or vouch again with --skip-offline, which loses the payments that only offline ones hold"
+	}
+	return fmt.Errorf("it has lost votes, and validators %v, which can hold final payments, have not approved the proposal%s; see \"Stale disks\" in docs/operations.md", missing, advice)
 }

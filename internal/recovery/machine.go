@@ -48,8 +48,12 @@ type Config struct {
 	IsStale        bool
 	// IsVouched means that the operator has declared the disk current.
 	IsVouched bool
+	// HasRegister means that a fencing register would have shown a rollback of the disk (R19).
+	HasRegister bool
 	// HasLostVotes means that the operator has vouched for the disk although it can lack votes, also before an earlier start.
 	HasLostVotes bool
+	// AwaitsOffline means that a validator with lost votes needs an answer of every other one, because an offline one can hold final payments.
+	AwaitsOffline bool
 	// FollowsStateSync means that a state sync has just ended.
 	FollowsStateSync bool
 	// MissingVoteEpoch is the last epoch in which the fencing register shows votes that the disk lacks, or 0. Unless it is 0, IsStale is set (R19).

@@ -85,9 +85,10 @@ func (m *Machine) countPassingReplies() int {
 	return m.counts.unreservedCount - m.counts.uncertainCount
 }
 
-// ignoresRollbackProofs is true after a vouch. One that has outlasted a state sync yields to a proof, unless it has accepted lost votes.
+// ignoresRollbackProofs is true after a vouch that has accepted lost votes. Any other yields to a proof, unless a fencing
+// register has confirmed the disk, so that the proof is a standby's signature.
 func (m *Machine) ignoresRollbackProofs() bool {
-	return m.config.IsVouched && (!m.config.FollowsStateSync || m.config.HasLostVotes)
+	return m.config.IsVouched && (m.config.HasLostVotes || m.config.HasRegister && !m.config.FollowsStateSync)
 }
 
 // hasLostSignature reports whether the sorted signers of a certified epoch prove a rollback.

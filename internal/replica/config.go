@@ -103,6 +103,8 @@ type Config struct {
 	IsVouched bool
 	// HasLostVotes means that the operator has vouched for the disk although it can lack votes, also before an earlier start (R16).
 	HasLostVotes bool
+	// AwaitsOffline means that a validator with lost votes needs an answer of every other one, because an offline one can hold final payments.
+	AwaitsOffline bool
 	// HasRegister means that a fencing register would have shown a rollback of the disk (R15, R19).
 	HasRegister bool
 	// MissingVoteEpoch is the last epoch in which the fencing register shows votes that the disk lacks, or 0. Unless it is 0, IsStale is set (R19).

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,4 +33,42 @@ func TestVouchAfterAStateSyncYieldsToAProofOfARollback(t *testing.T) {
 			})
 		})
 	}
+}
+
+// KB1419: the operator vouches for an old disk before any start has shown its rollback.
+func TestVouchForACurrentDiskYieldsToAProofOfARollback(t *testing.T) {
+	for name, test := range map[string]struct{ hasLostVotes, hasRegister, isStale bool }{
+		"old image": {isStale: true}, "accepted lost votes": {hasLostVotes: true}, "confirmed by its register": {hasRegister: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithBothReservations(t, []int{6}, func(t *testing.T, n *testNetwork) {
+				oldImage := n.disks[0].copyAfterPowerLoss()
+				n.runCheckpointCount(1, 4)
+				n.stopValidator(0)
+				clear(n.replicas[n.genesis.Parameters.Quorum:])
+				n.disks[0], oldImage.hasLostVotes = oldImage, test.hasLostVotes
+				n.startValidator(0, markVouched, func(config *Config) { config.HasRegister = test.hasRegister })
+				n.runFor(15 * time.Second)
+				require.Equal(t, test.isStale, n.disks[0].isStale)
+				require.Equal(t, !test.isStale, n.replicas[0].isVoting())
+			})
+		})
+	}
+}
+
+// KB1
+func TestRecoveryKeepsTheFinalPaymentOfASurvivorThatStartsLate(t *testing.T) {
+	runWithSizes(t, "offline for 40 s", []int{5, 10}, func(t *testing.T, n *testNetwork) {
+		spend := n.loseAllOtherDisks(4, n.genesis.Parameters.Beta)
+		n.stopValidator(0)
+		for index := 1; index < len(n.replicas); index++ {
+			n.startValidator(index, markVouched, func(config *Config) { config.AwaitsOffline = true })
+		}
+		n.runFor(40 * time.Second)
+		require.True(t, slices.ContainsFunc(n.replicas[1:], func(machine *Replica) bool {
+			return strings.Contains(machine.GetStatus().BlockReason, "--skip-offline")
+		}), "a diagnosis names the flag")
+		n.startValidator(0)
+		n.requireSpender(listRange(0, len(n.replicas)), 5, spend)
+	})
 }

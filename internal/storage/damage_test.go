@@ -220,7 +220,8 @@ func TestLockAndVouchOnRealDisk(t *testing.T) {
 		}
 	}
 	requireMarks(true, false)
-	require.NoError(t, storage.Vouch(options.Directory))
+	_, err = storage.VouchForDirectory(options.Directory, storage.VouchRequest{AcceptsLostVotes: true, RestartsChain: true})
+	require.NoError(t, err)
 	requireMarks(false, true)
 	requireMarks(false, false)
 	require.NoError(t, storage.Vouch(options.Directory))

@@ -19,7 +19,7 @@ const (
 )
 
 // ErrIncomplete reports that Vouch was called for a directory that is not current.
-var ErrIncomplete = errors.New("a start has found it empty, or without votes or checkpoints that the validator had stored; " +
+var ErrIncomplete = errors.New("the validator has found it empty, or without votes or checkpoints that it had stored; " +
 	"copy the contents of the original again into an empty directory (rsync needs a slash after the source), or use --accept-lost-votes as \"Stale disks\" in docs/operations.md describes")
 
 // readDurableEnd returns the highest end of the write-ahead log that found or its position file records, also in a copy.
@@ -48,13 +48,18 @@ func (o *opener) isIncomplete() bool {
 
 // checkIncompleteMark returns ErrIncomplete if directory has the mark.
 func checkIncompleteMark(fileSystem vfs.FS, directory string) error {
-	_, err := fileSystem.Stat(fileSystem.PathJoin(directory, incompleteName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	if isMarked, err := hasMark(fileSystem, directory, incompleteName); !isMarked {
 		return err
 	}
 	return ErrIncomplete
+}
+
+func hasMark(fileSystem vfs.FS, directory, name string) (bool, error) {
+	_, err := fileSystem.Stat(fileSystem.PathJoin(directory, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // removeMark durably removes the file name from the data directory, if it exists.
@@ -65,10 +70,25 @@ func removeMark(fileSystem vfs.FS, directory, name string) error {
 	return disk.SyncDirectory(fileSystem, directory)
 }
 
-// clearIncompleteMark has no effect while the directory is stale.
-func (s *Store) clearIncompleteMark() error {
-	if s.metadata.isStale || checkIncompleteMark(s.options.FS, s.options.Directory) == nil {
-		return nil
+// markRollback makes Vouch refuse the directory, unless it has a fencing register. That verifies a vouch itself, and a standby can have made the proof.
+func (s *Store) markRollback() error {
+	fileSystem, directory := s.options.FS, s.options.Directory
+	if hasRegister, err := hasMark(fileSystem, directory, registerMarkName); hasRegister || err != nil {
+		return err
 	}
-	return removeMark(s.options.FS, s.options.Directory, incompleteName)
+	return disk.WriteFile(fileSystem, fileSystem.PathJoin(directory, incompleteName), nil)
+}
+
+// clearStaleMarks removes what a vouch checks of a stale directory. It has no effect while the directory is stale.
+func (s *Store) clearStaleMarks() error {
+	for _, name := range []string{incompleteName, copyMarkName} {
+		isMarked, err := hasMark(s.options.FS, s.options.Directory, name)
+		if isMarked && !s.metadata.isStale {
+			err = removeMark(s.options.FS, s.options.Directory, name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

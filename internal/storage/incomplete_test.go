@@ -21,7 +21,9 @@ func TestCopyWithAnOldLogIsNeverVouchedAsCurrent(t *testing.T) {
 				d := newRealDirectory(t)
 				d.stopStore(d.runVotes("cp -Rp data/wal wal"), isCrash)
 				d.runShell(copyScript + "; cp -Rp wal data")
-				if vouchesFirst {
+				if vouchesFirst && isCrash {
+					require.ErrorIs(t, storage.Vouch(d.options.Directory), storage.ErrUnverifiedCopy)
+				} else if vouchesFirst {
 					require.NoError(t, storage.Vouch(d.options.Directory))
 				}
 				for range 2 {
@@ -83,7 +85,7 @@ func (d *realDirectory) requireIncomplete() {
 		d.requireStale(true)
 		require.ErrorIs(d.t, storage.Vouch(d.options.Directory), storage.ErrIncomplete)
 	}
-	require.NoError(d.t, storage.VouchWithLostVotes(d.options.Directory))
+	require.NoError(d.t, d.vouchWith(storage.VouchRequest{AcceptsLostVotes: true, RestartsChain: true}))
 	require.True(d.t, d.requireStale(false).HasLostVotes)
 }
 
@@ -101,6 +103,6 @@ func (d *realDirectory) requireCurrentCopy(script string) {
 	d.t.Helper()
 	d.runShell(script)
 	d.requireStale(true)
-	require.NoError(d.t, storage.Vouch(d.options.Directory))
+	require.NoError(d.t, d.vouchWith(storage.VouchRequest{OriginalChecksum: d.computeOriginalChecksum()}))
 	d.requireStale(false)
 }

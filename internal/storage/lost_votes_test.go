@@ -8,6 +8,18 @@ import (
 	"voltra.dev/voltra/internal/storage"
 )
 
+func TestLatestVouchDecidesWhetherOfflineValidatorsAreAwaited(t *testing.T) {
+	t.Parallel()
+	d := newRealDirectory(t)
+	d.stopStore(d.runVotes(""), false)
+	for _, skipsOffline := range []bool{false, true, false} {
+		require.NoError(t, d.vouchWith(storage.VouchRequest{AcceptsLostVotes: true, SkipsOffline: skipsOffline}))
+		for range 2 {
+			require.Equal(t, !skipsOffline, d.requireStale(false).AwaitsOffline)
+		}
+	}
+}
+
 func TestLostVotesOutlastStartsUntilTheyAreCleared(t *testing.T) {
 	t.Parallel()
 	d := newRealDirectory(t)

@@ -25,7 +25,7 @@ const (
 	lockName         = "lock"
 	metadataName     = "metadata"
 	metadataMagic    = "VLTRDIR"
-	metadataVersion  = 7 // It has the fields of versions 4 to 6, whose programs take ranged payments for damage.
+	metadataVersion  = 8 // It has the fields of versions 4 to 7, whose programs take later content for damage.
 	walName          = "wal"
 	logName          = "log"
 	maxMetadataBytes = 4096
@@ -143,7 +143,8 @@ func lockDirectory(fileSystem vfs.FS, directory string) (io.Closer, error) {
 	return lock, err
 }
 
-// SetStale durably sets or clears the stale mark (R13). It replaces the seal, so that a restore of the earlier metadata is detected.
+// SetStale durably sets the stale mark after a proof of a rollback, or clears it (R13).
+// It replaces the seal, so that a restore of the earlier metadata is detected.
 func (s *Store) SetStale(isStale bool) error {
 	s.walMutex.Lock()
 	defer s.walMutex.Unlock()
@@ -153,13 +154,18 @@ func (s *Store) SetStale(isStale bool) error {
 		if s.metadata.isStale == isStale {
 			return nil
 		}
+		if isStale {
+			if err := s.markRollback(); err != nil {
+				return err
+			}
+		}
 		if s.metadata.isStale, s.metadata.storedNumber = isStale, s.storedNumber.Load(); !isStale {
 			s.metadata.recoveredNumber = s.metadata.storedNumber
 		}
 		if err := writeSealedMetadata(s.options.FS, s.options.Directory, &s.metadata, openSeal); err != nil {
 			return err
 		}
-		return s.clearIncompleteMark()
+		return s.clearStaleMarks()
 	})
 }
 
@@ -189,40 +195,4 @@ func Format(fileSystem vfs.FS, directory string, publicKey [32]byte) (err error)
 		return describeFailure(directory, err)
 	}
 	return nil
-}
-
-// Vouch is the operator's command of R13, for a validator that is stopped. It clears the stale mark, accepts
-// a copied directory, and sets Recovery.IsVouched for the next Open, unless that Open finds damage. It can return ErrIncomplete.
-func Vouch(directory string) error { return vouchForDirectory(directory, false) }
-
-func vouchForDirectory(directory string, hasLostVotes bool) (err error) {
-	fileSystem := getDefaultFileSystem()
-	if _, err := fileSystem.Stat(fileSystem.PathJoin(directory, walName)); err != nil {
-		return fmt.Errorf("%s is not the data directory of a validator that has run: %w", directory, err)
-	}
-	lock, err := lockDirectory(fileSystem, directory)
-	if err != nil {
-		return fmt.Errorf("vouch for %s (stop the validator first): %w", directory, err)
-	}
-	defer func() { err = errors.Join(err, lock.Close()) }()
-	vouched, err := readMetadata(fileSystem, directory)
-	if err == nil {
-		err = checkRegisterMark(directory, vouched.storedNumber)
-	}
-	if err != nil {
-		return fmt.Errorf("vouch for %s: %w", directory, err)
-	}
-	if hasLostVotes {
-		err = disk.WriteFile(fileSystem, fileSystem.PathJoin(directory, lostVotesName), nil)
-	} else {
-		vouched.walEnd = readDurableEnd(fileSystem, directory, vouched) // The closed seal has no position file.
-		if vouched.isStale {
-			err = checkIncompleteMark(fileSystem, directory)
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("vouch for %s: %w", directory, err)
-	}
-	vouched.isStale, vouched.isVouched = false, true
-	return writeSealedMetadata(fileSystem, directory, &vouched, closedSeal)
 }

@@ -35,6 +35,8 @@ type Recovery struct {
 	IsStale, IsVouched bool
 	// HasLostVotes holds from VouchWithLostVotes until Store.ClearLostVotes (R16).
 	HasLostVotes bool
+	// AwaitsOffline holds with HasLostVotes, unless the vouch had VouchRequest.SkipsOffline.
+	AwaitsOffline bool
 	// RecoveredNumber is the stored checkpoint when the write-ahead log last became complete: by the end of a
 	// stale mark, or by a migration. It can lack reservations from before then.
 	RecoveredNumber uint64
@@ -284,6 +286,9 @@ func (o *opener) repairFiles() error {
 		}
 	}
 	if len(causes) > 0 { // R13: the mark is durable before any repair
+		if err := markCopy(o.options.FS, o.options.Directory, found); err != nil {
+			return err
+		}
 		if err := writeMetadata(o.options.FS, o.options.Directory, o.metadata); err != nil {
 			return err
 		}
@@ -304,7 +309,7 @@ func (o *opener) repairFiles() error {
 	if err := writeSealedMetadata(o.options.FS, o.options.Directory, &o.metadata, openSeal); err != nil {
 		return err
 	}
-	if err := o.clearIncompleteMark(); err != nil {
+	if err := o.clearStaleMarks(); err != nil {
 		return err
 	}
 	o.isSealed = true

@@ -129,7 +129,10 @@ func checkMigration(t *testing.T, path string, voidedPayers []uint32, expectedAc
 	require.NoError(t, err)
 	network, err := genesis.Decode(encoded)
 	require.NoError(t, err)
-	require.NoError(t, storage.Vouch(filepath.Join(directory, "data")), "the extracted files are a copy")
+	checksum, err := storage.HashCopy(filepath.Join(directory, "data"))
+	require.NoError(t, err)
+	_, err = storage.VouchForDirectory(filepath.Join(directory, "data"), storage.VouchRequest{OriginalChecksum: checksum})
+	require.NoError(t, err, "the extracted files are a copy")
 	store, recovery := storagetest.OpenStore(t, storage.Options{Directory: filepath.Join(directory, "data"), Genesis: network, Accounts: ledger.NewTestWalletAccounts(16)})
 	require.False(t, recovery.IsStale)
 	for _, voidedPayer := range voidedPayers {
@@ -149,6 +152,6 @@ func checkMigration(t *testing.T, path string, voidedPayers []uint32, expectedAc
 	// That release takes a later batch or proposal version for damage, and would truncate the log.
 	migrated, err := os.ReadFile(filepath.Join(directory, "data", "metadata"))
 	require.NoError(t, err)
-	require.Equal(t, "VLTRDIR\x07", string(migrated[:8]))
+	require.Equal(t, "VLTRDIR\x08", string(migrated[:8]))
 	return network, store, recovery.State.GetHeader()
 }

@@ -118,9 +118,10 @@ func TestRestoredDirectoryIsStale(t *testing.T) {
 			err := storage.Vouch(d.options.Directory)
 			if strings.Contains(name, "rsync") || name == "erased" { // After rsync, the metadata is newer than the log.
 				require.ErrorIs(t, err, storage.ErrIncomplete)
-				err = storage.VouchWithLostVotes(d.options.Directory)
+			} else {
+				require.ErrorIs(t, err, storage.ErrUnverifiedCopy, "the backup is of a running validator")
 			}
-			require.NoError(t, err)
+			require.NoError(t, d.vouchWith(storage.VouchRequest{AcceptsLostVotes: true, RestartsChain: name == "erased"}))
 			d.requireStale(false)
 		})
 	}

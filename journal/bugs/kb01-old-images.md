@@ -18,3 +18,12 @@ reports `conflicting_checkpoint`.
 **Tests.** `TestForkedChainStopsValidatorsWithEvidence` and `TestValidatorAppliesItsLiveEpochsBeforeAnImage`. `TestOldDisksWithoutSurvivorKeepFinalPayment` is expected to fail.
 
 **With a register.** A [fencing register](../fencing-register.md) closes this for the validators that have one. The bug stays open for the others.
+
+**Copies of a crashed validator: fixed.** A model, as a tester, moved five validators by `rsync -a`, SIGKILL and a second `rsync -a` in the same second, which skipped the last writes. `vouch --disk-is-current` accepted the copies, and 20 of 20 payments were lost.
+Such a copy is old as a whole, so only the original can show that. The vouch now needs the original's `voltra node checksum`, which a copy refuses to print. The first start stores the copy's checksum before its repairs.
+A copy from a clean stop needs none, which keeps the usual procedure. `TestCopyOfARunningValidatorIsVouchedOnlyIfItEqualsTheOriginal` shows it. `TestRestoredDirectoryIsStale` had asserted that such backups are accepted, and now asserts the refusal.
+
+**Offline survivors: fixed.** A validator with lost votes skipped one that did not answer within 10 s. It now waits for all, unless its vouch has `--skip-offline`. The cost is that a recovery beside a silent validator needs that flag.
+`TestRecoveryKeepsTheFinalPaymentOfASurvivorThatStartsLate` shows it.
+
+**Slow archives: not changed.** Without a vouch, a start waits 10 s for its archive. A longer wait would let a hung archive disk keep an intact validator from voting.

@@ -79,7 +79,7 @@ func (r *run) recoverLostQuorum() {
 		}
 	}
 	r.vouchForValidator(stale[0], func(directory string) error {
-		if err := storage.Vouch(directory); !errors.Is(err, storage.ErrIncomplete) {
+		if err := storage.Vouch(directory); !errors.Is(err, storage.ErrIncomplete) && !errors.Is(err, storage.ErrUnverifiedCopy) {
 			return err
 		}
 		return storage.VouchWithLostVotes(directory)
