@@ -14,6 +14,7 @@ import (
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -124,12 +125,11 @@ func TestSecondFileOfAReserveSignsNothingAfterAFalseAbsence(t *testing.T) {
 
 // Another process or a thief names another recovery account just before the call's record, which is final too.
 func TestSetRecoveryAccountSucceedsOnlyIfItsRecordCounts(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB1301", "the recovery account cannot replace the key") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		account := payerKey.GetAddress()
-		state := ledger.NewState(f.genesis, requireValue(ledger.NewGenesisAccounts([]payment.Address{account, shop}, []uint64{2000, 2000})))
+		network := *f.genesis
+		network.WireVersion = wire.Version10
+		state := ledger.NewState(&network, requireValue(ledger.NewGenesisAccounts([]payment.Address{account, shop}, []uint64{2000, 2000})))
 		payRecord := func(payer payment.Address, sequence uint64, recordType payment.KeyRecordType, key payment.Address) *lane.Payment {
 			fields := payment.Payment{Payer: payer, Sequence: sequence, Payee: payment.ComputeKeyRecord(recordType, account, 0, key), Amount: 1000}
 			return new(lane.NewPayment(f.GetID(), &payment.Signed{Payment: fields}))
@@ -144,6 +144,9 @@ func TestSetRecoveryAccountSucceedsOnlyIfItsRecordCounts(t *testing.T) {
 		_, err := f.openWallet(t, getWalletPath(t), f.serveByPayment(before, after)).SetRecoveryAccount(limitTime(t, time.Minute), account, shop)
 		canReplaceKey := state.CanCreateKeyRecord(payRecord(shop, 0, payment.RecordSigner, shop), state.GetHeader().AccountCount)
 		require.True(t, err != nil || canReplaceKey, "the call has succeeded, but the recovery account cannot replace the key")
+		require.ErrorIs(t, err, ErrRecoveryIgnored)
+		_, err = f.openWallet(t, getWalletPath(t), after).SetRecoveryAccount(limitTime(t, time.Minute), account, shop)
+		require.ErrorIs(t, err, ErrRecoveryIgnored, "a repeated call")
 	})
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -15,6 +16,9 @@ const transferLifetime = time.Minute
 
 // ErrKeyRecorded means that an earlier payment has given the account this key. A key that was replaced since cannot return.
 var ErrKeyRecorded = errors.New("the ledger has already recorded this key for the account")
+
+// ErrRecoveryIgnored means that the account had named another recovery account just before, which is the one that counts.
+var ErrRecoveryIgnored = errors.New("this recovery account has no effect, because the account has named another one first; if nobody of yours did that, its key has leaked, so move the funds to a new account")
 
 // sendTransfer pays amount, unless the wallet file has a payment of any amount with that payee and reference. It then returns that one.
 func (w *Wallet) sendTransfer(ctx context.Context, payee payment.Address, amount uint64, reference payment.Reference) (payment.Signed, Result, error) {
@@ -34,7 +38,8 @@ func deriveTransferReference(sequence uint64) payment.Reference {
 
 // SetRecoveryAccount names the account that can replace the key of account. The wallet is that of account itself the first time,
 // and afterwards that of the present recovery account. It pays the minimum first deposit for the record, and
-// tops recovery up to that amount, so that it can pay for one replacement. It returns like Send, once the record is in effect.
+// tops recovery up to that amount, so that it can pay for one replacement. It returns like Send, once the record is in effect,
+// or with ErrRecoveryIgnored.
 func (w *Wallet) SetRecoveryAccount(ctx context.Context, account, recovery payment.Address) (Result, error) {
 	c, recordType := w.config.Client, payment.RecordNextRecovery
 	if recovery == account {
@@ -74,17 +79,25 @@ func (w *Wallet) createKeyRecord(ctx context.Context, recordType payment.KeyReco
 	if existing, err := c.readAccountAfter(ctx, record, 0); err != nil {
 		return Result{}, err
 	} else if existing.IsVerified {
-		return Result{}, ErrKeyRecorded
+		return Result{}, cmp.Or(checkKeyRecord(&existing), ErrKeyRecorded)
 	}
 	_, result, err := w.sendTransfer(ctx, record, c.config.Network.minFirstDeposit, deriveTransferReference(0))
 	if err != nil {
 		return result, err
 	}
 	// The certificate of that checkpoint also ends the next epoch, which is the last one with the earlier records (R26).
-	if _, err := c.readExistingAccount(ctx, record, result.Epoch); err != nil {
-		return result, fmt.Errorf("the key record is final, and takes effect with checkpoint %d: %w", result.Epoch+1, err)
+	created, err := c.readExistingAccount(ctx, record, result.Epoch)
+	if err != nil {
+		return result, fmt.Errorf("the key record is final, but no gateway has proven its effect in checkpoint %d: %w", result.Epoch+1, err)
 	}
-	return result, nil
+	return result, checkKeyRecord(&created)
+}
+
+func checkKeyRecord(record *Account) error {
+	if record.NextSequence == payment.IgnoredRecordSequence {
+		return ErrRecoveryIgnored
+	}
+	return nil
 }
 
 // GetAddress returns the address of the wallet's account.

@@ -40,3 +40,6 @@ func (a *Address) ParseKeyRecord() (recordType KeyRecordType, accountIndex uint3
 	}
 	return recordType, binary.BigEndian.Uint32(a[len(keyRecordPrefix)+1:])
 }
+
+// IgnoredRecordSequence is the next sequence number of a RecordFirstRecovery that has no effect, because the account had an earlier one.
+const IgnoredRecordSequence = 1

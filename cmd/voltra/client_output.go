@@ -146,7 +146,7 @@ func addExitCode(err error) error {
 		return cli.NewUsageError("%w; pass --new-sale or --sale-file to 'payment wait' or 'payment submit'", err)
 	case isUnknown:
 		return cli.ExitError{Code: cli.ExitUnknown, Err: err}
-	case isRefused, isDeclined:
+	case isRefused, isDeclined, errors.Is(err, client.ErrRecoveryIgnored):
 		return cli.ExitError{Code: cli.ExitRefused, Err: err}
 	default:
 		return err

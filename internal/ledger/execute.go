@@ -101,7 +101,7 @@ func executePayments(state *State, memory *executionMemory, eligible []*lane.Pay
 	}
 	result := e.collectResult()
 	e.writeRegisters(&result)
-	orderKeyRecords(state.GetHeader(), &result)
+	state.orderKeyRecords(&result)
 	return result
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -105,7 +106,9 @@ func computeKeyRecordStart(previous, header *Header) uint32 {
 
 // orderKeyRecords gives the key records that result creates their indexes in the order of the payments, so that
 // "first" and "latest" follow the coins of the one account that can pay them in an epoch (R26).
-func orderKeyRecords(previous *Header, result *executionResult) {
+// From wire version 10 on, it also marks each first recovery record that follows another, so that an account proof shows which one counts.
+func (s *State) orderKeyRecords(result *executionResult) {
+	previous, marksIgnored := s.GetHeader(), s.GetGovernance().Current.ProtocolVersion >= wire.Version10
 	isRecord := func(key payment.Address) bool {
 		recordType, _ := key.ParseKeyRecord()
 		return recordType != 0
@@ -119,8 +122,15 @@ func orderKeyRecords(previous *Header, result *executionResult) {
 	for position := 0; position < len(keys) && isRecord(keys[position]); position++ {
 		unordered[keys[position]] = accounts[position]
 	}
+	hasRecovery := map[uint32]bool{}
 	for _, applied := range result.applied {
 		if account, isCreated := unordered[applied.Payee]; isCreated {
+			if recordType, subject := applied.Payee.ParseKeyRecord(); marksIgnored && recordType == payment.RecordFirstRecovery {
+				if _, exists := s.keyRecords.findRecord(recordSubject{subject, recordType}, previous.AccountCount); exists || hasRecovery[subject] {
+					account.NextSequence = payment.IgnoredRecordSequence
+				}
+				hasRecovery[subject] = true
+			}
 			keys[0], accounts[0] = applied.Payee, account
 			keys, accounts = keys[1:], accounts[1:]
 			delete(unordered, applied.Payee)

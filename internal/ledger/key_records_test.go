@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -88,5 +89,26 @@ func TestKeyRecordsOfUncheckedBatchesHaveNoEffect(t *testing.T) {
 	image := f.state.BeginImage()
 	for _, state := range []*State{f.state, f.restoreState(t, image.GetManifest(), encodeChunks(image))} {
 		require.Equal(t, []int{0}, listSigners(state, accountCount))
+	}
+}
+
+// KB1301
+func TestFirstRecoveryRecordsWithoutEffectAreMarkedFromWireVersion10On(t *testing.T) {
+	for version, mark := range map[int]uint64{wire.Version9: 0, wire.Version10: payment.IgnoredRecordSequence} {
+		f := newFixture([]uint64{1000, 1000, 1000, 1000}, 10)
+		f.state.GetGovernance().Current.ProtocolVersion = version
+		applyUpgraded(f.state)
+		applyUpgraded(f.state)
+		records := []*lane.Payment{
+			newRecordPayment(0, 0, payment.RecordFirstRecovery, 2), newRecordPayment(0, 1, payment.RecordFirstRecovery, 1), newRecordPayment(0, 2, payment.RecordFirstRecovery, 3),
+			newRecordPayment(2, 0, payment.RecordSigner, 10), newRecordPayment(2, 1, payment.RecordSigner, 11),
+		}
+		applyUpgraded(f.state, records[:2]...)
+		applyUpgraded(f.state, records[2:]...)
+		for position, expected := range []uint64{0, mark, mark, 0, 0} {
+			index, exists := f.state.FindIndex(&records[position].Payee)
+			require.True(t, exists)
+			require.Equal(t, expected, f.state.GetAccount(index).NextSequence, "record %d in wire version %d", position, version)
+		}
 	}
 }

@@ -233,7 +233,8 @@ func (e *exporter) addEntry(entry *Entry, header *ledger.Header) error {
 
 func (e *exporter) checkTotals() error {
 	summary := &e.summary
-	if e.nextSequence != summary.Closing.NextSequence {
+	// A key record has no debits, and its sequence number is a mark.
+	if recordType, _ := summary.Address.ParseKeyRecord(); recordType == 0 && e.nextSequence != summary.Closing.NextSequence {
 		return newVerificationError("the debits end before sequence number %d, expected %d", e.nextSequence, summary.Closing.NextSequence)
 	}
 	incoming, incomingCarry := bits.Add64(summary.Opening.Balance, summary.Credits, 0)

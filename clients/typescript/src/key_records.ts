@@ -8,10 +8,22 @@ import type { Wallet } from "./wallet/wallet.js";
 
 export const KEY_RECORD_TYPES = { firstRecovery: 1, nextRecovery: 2, signer: 3 };
 const TRANSFER_LIFETIME_SECONDS = 60;
+const IGNORED_RECORD_SEQUENCE = 1n;
 
 /** An earlier payment has given the account this key. A key that was replaced since cannot return. */
 export class KeyRecordedError extends Error {
   override readonly name = "KeyRecordedError";
+}
+
+/** The account had named another recovery account just before, which is the one that counts. */
+export class RecoveryIgnoredError extends Error {
+  override readonly name = "RecoveryIgnoredError";
+}
+
+function checkKeyRecord(record: { nextSequence: bigint }): void {
+  if (record.nextSequence === IGNORED_RECORD_SEQUENCE) {
+    throw new RecoveryIgnoredError("this recovery account has no effect, because the account has named another one first; if nobody of yours did that, its key has leaked, so move the funds to a new account");
+  }
 }
 
 /** Returns the address of the record that assigns key to account. A payment of the minimum first deposit creates it. */
@@ -35,12 +47,14 @@ export async function createKeyRecord(call: CertifiedCall, wallet: Wallet, type:
   const [deposit, { index }] = [call.context.network.getMinFirstDeposit(), await call.readAccount(account)];
   if (index === undefined) throw new RangeError(`no gateway proves an account for ${account}; it needs a first deposit`);
   const record = await computeKeyRecord(type, account, index, key);
-  if ((await call.readAccount(record)).isVerified) throw new KeyRecordedError(`the ledger has already recorded the key ${key} for account ${account}`);
+  const existing = await call.readAccount(record);
+  if (existing.isVerified) checkKeyRecord(existing);
+  if (existing.isVerified) throw new KeyRecordedError(`the ledger has already recorded the key ${key} for account ${account}`);
   const result = await sendTransfer(call, wallet, record, deposit, deriveTransferReference(0n));
   // The certificate of that checkpoint also ends the next epoch, which is the last one with the earlier records (R26).
-  await call.readExistingAccount(record, result.epoch).catch((cause) => {
-    throw new Error(`the key record is final, and takes effect with checkpoint ${result.epoch + 1}, which no gateway has proven`, { cause });
-  });
+  checkKeyRecord(await call.readExistingAccount(record, result.epoch).catch((cause) => {
+    throw new Error(`the key record is final, but no gateway has proven its effect in checkpoint ${result.epoch + 1}`, { cause });
+  }));
   return result;
 }
 

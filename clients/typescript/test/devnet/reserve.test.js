@@ -75,6 +75,17 @@ describe("on a devnet", { concurrency: true }, () => {
     await wallet.close();
   });
 
+  test("of two first recovery keys, only the one that counts is reported as set", async () => {
+    const [key, ...recoveries] = await Promise.all([Key.deriveTestWallet(7), createKey(), createKey()]);
+    const wallets = [await openWallet(key), await openWallet(key)];
+    const calls = wallets.map((wallet, index) => wallet.setRecoveryAccount(key.address, recoveries[index].address, { timeoutMillis: 20_000 }));
+    const results = await Promise.allSettled(calls);
+    assert.equal(results.filter(({ status }) => status === "fulfilled").length, 1);
+    const recoveryWallet = await openWallet(recoveries[results.findIndex(({ status }) => status === "fulfilled")]);
+    await recoveryWallet.replaceKey(key.address, (await createKey()).publicKey, options);
+    await Promise.all([...wallets, recoveryWallet].map((wallet) => wallet.close()));
+  });
+
   test("a recovery key replaces the signing key, and the new key releases a reserve", async () => {
     const [oldKey, recovery, created, operator] = await Promise.all([Key.deriveTestWallet(3), createKey(), createKey(), createKey()]);
     const [oldWallet, recoveryWallet, newKey, openingBalance] = [await openWallet(oldKey), await openWallet(recovery), created.withAccount(oldKey.address), await fetchBalance(oldKey)];
