@@ -70,7 +70,8 @@ func (f *networkFixture) vouchAtCheckpoint(minNumber uint64, indexes []int) {
 	}
 	f.KillValidators(indexes...)
 	for _, index := range indexes {
-		result := runVoltra(f.t, "node", "vouch", "--config", f.GetManifest().Validators[index].ConfigPath, "--accept-lost-votes")
+		// With these flags, only the other validators' answers protect their checkpoints.
+		result := runVoltra(f.t, "node", "vouch", "--config", f.GetManifest().Validators[index].ConfigPath, "--accept-lost-votes", "--restart-from-genesis", "--skip-offline")
 		require.Zero(f.t, result.exitCode, result.stderr)
 	}
 	require.NoError(f.t, f.StartValidators(indexes...))

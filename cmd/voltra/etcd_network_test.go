@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -20,7 +21,6 @@ import (
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/devnet"
 	"voltra.dev/voltra/internal/genesis"
-	"voltra.dev/voltra/internal/storage"
 )
 
 // imageCount of five validators run on old images, which is three times the fault bound.
@@ -39,7 +39,8 @@ func finalizeAfterImages(f *networkFixture) {
 		// The original keeps its seal, as a block device image does, and the validator continues on a copy.
 		require.NoError(t, os.Rename(validator.DataDirectory, validator.DataDirectory+".image"))
 		require.NoError(t, os.CopyFS(validator.DataDirectory, os.DirFS(validator.DataDirectory+".image")))
-		require.NoError(t, storage.Vouch(validator.DataDirectory))
+		checksum := runVoltra(t, "node", "checksum", "--data-directory", validator.DataDirectory+".image")
+		runNodeCommand(t, validator.ConfigPath, "vouch --disk-is-current --original-checksum "+strings.TrimSpace(checksum.stdout), "")
 	}
 	require.NoError(t, f.StartValidators(0, 1, 2, 3))
 	require.NoError(t, f.WaitUntilVoting(newTestContext(t), 0, 1, 2, 3))
