@@ -2,8 +2,17 @@ import { decodeAddress, encodeAddress } from "./address.js";
 import { computeHash, concatenateBytes, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
 export const KEY_RECORD_TYPES = { firstRecovery: 1, nextRecovery: 2, signer: 3 };
 const TRANSFER_LIFETIME_SECONDS = 60;
+const IGNORED_RECORD_SEQUENCE = 1n;
 export class KeyRecordedError extends Error {
     name = "KeyRecordedError";
+}
+export class RecoveryIgnoredError extends Error {
+    name = "RecoveryIgnoredError";
+}
+function checkKeyRecord(record) {
+    if (record.nextSequence === IGNORED_RECORD_SEQUENCE) {
+        throw new RecoveryIgnoredError("this recovery account has no effect, because the account has named another one first; if nobody of yours did that, its key has leaked, so move the funds to a new account");
+    }
 }
 export async function computeKeyRecord(type, account, accountIndex, key) {
     const hash = await computeHash(encodeText("voltra/key-record/1"), decodeAddress(account), decodeAddress(key));
@@ -21,12 +30,15 @@ export async function createKeyRecord(call, wallet, type, account, key) {
     if (index === undefined)
         throw new RangeError(`no gateway proves an account for ${account}; it needs a first deposit`);
     const record = await computeKeyRecord(type, account, index, key);
-    if ((await call.readAccount(record)).isVerified)
+    const existing = await call.readAccount(record);
+    if (existing.isVerified)
+        checkKeyRecord(existing);
+    if (existing.isVerified)
         throw new KeyRecordedError(`the ledger has already recorded the key ${key} for account ${account}`);
     const result = await sendTransfer(call, wallet, record, deposit, deriveTransferReference(0n));
-    await call.readExistingAccount(record, result.epoch).catch((cause) => {
-        throw new Error(`the key record is final, and takes effect with checkpoint ${result.epoch + 1}, which no gateway has proven`, { cause });
-    });
+    checkKeyRecord(await call.readExistingAccount(record, result.epoch).catch((cause) => {
+        throw new Error(`the key record is final, but no gateway has proven its effect in checkpoint ${result.epoch + 1}`, { cause });
+    }));
     return result;
 }
 export async function setRecoveryAccount(call, wallet, account, recovery) {
