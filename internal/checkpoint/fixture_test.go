@@ -16,7 +16,6 @@ import (
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
-	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -49,7 +48,7 @@ func newFixture(t testing.TB, validatorCount, laneCount int) fixture {
 		for index := range validators {
 			validators[index].PublicKey = sha256.Sum256(binary.AppendUvarint(nil, uint64(index)))
 		}
-		g, err := genesis.NewWithTestWallets(genesis.Options{Validators: validators, LaneCount: laneCount, PeakRate: 100, TimeMillis: 1000, WireVersion: wire.Version9}, testWalletCount)
+		g, err := genesis.NewWithTestWallets(genesis.Options{Validators: validators, LaneCount: laneCount, PeakRate: 100, TimeMillis: 1000}, testWalletCount)
 		require.NoError(t, err)
 		cached, _ = genesisCache.LoadOrStore([2]int{validatorCount, laneCount}, g)
 	}

@@ -35,7 +35,7 @@ const (
 
 // Genesis is snapshot 0 and the configuration that every validator must share.
 type Genesis struct {
-	// NetworkID is the hash of all other fields except Validator.Address. Seal computes it.
+	// NetworkID is the hash of all other fields except Validator.Address and WireVersion, which no terminal depends on. Seal computes it.
 	NetworkID             payment.NetworkID
 	TimeMillis            uint64
 	Validators            []Validator
@@ -153,10 +153,7 @@ func (g *Genesis) computeNetworkID() payment.NetworkID {
 	}
 	input = appendIntegers(input, g.LaneCount, g.MaxBatchPayments, g.MaxEpochBatches, g.TermEpochs, g.ImageInterval)
 	input = appendIntegers(input, g.MinFirstDeposit, uint64(g.Accounts.Count), g.Accounts.TotalSupply)
-	if input = append(input, g.Accounts.FileHash[:]...); g.WireVersion != wire.Version9 {
-		input = appendIntegers(input, g.WireVersion)
-	}
-	return sha256.Sum256(input)
+	return sha256.Sum256(append(input, g.Accounts.FileHash[:]...))
 }
 
 func appendIntegers[T int | uint64](buffer []byte, values ...T) []byte {

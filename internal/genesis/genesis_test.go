@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/wire"
 )
 
 func newTestGenesis(t testing.TB, validatorCount, peakRate int) *Genesis {
@@ -66,14 +68,25 @@ func TestNetworkIDCoversAllButAddresses(t *testing.T) {
 	g := newTestGenesis(t, 5, 0)
 	original := g.NetworkID
 	mutateFields(reflect.ValueOf(g).Elem(), "", func(path string) {
-		isAddress := path == ".Validators.Address"
-		if isUnchanged := g.computeNetworkID() == original; isUnchanged != (isAddress || path == ".NetworkID") {
+		isOmitted := path == ".Validators.Address" || path == ".WireVersion"
+		if isUnchanged := g.computeNetworkID() == original; isUnchanged != (isOmitted || path == ".NetworkID") {
 			t.Errorf("after a change of %s, the network ID is unchanged: %t", path, isUnchanged)
 		}
-		if _, err := Decode(g.Encode()); (err == nil) != isAddress {
+		if _, err := Decode(g.Encode()); (err == nil) != isOmitted {
 			t.Errorf("after a change of %s, Decode returns %v", path, err)
 		}
 	})
+}
+
+func TestFileOfVersion1StartsAtWireVersion9(t *testing.T) {
+	g := newTestGenesis(t, 5, 0)
+	require.EqualValues(t, wire.GetSupportedVersions().Max, g.WireVersion)
+	g.WireVersion = wire.Version9
+	require.Contains(t, string(g.Encode()), `"version": 1,`)
+	require.NotContains(t, string(g.Encode()), "wire_version")
+	decoded, err := Decode(g.Encode())
+	require.NoError(t, err)
+	require.Equal(t, g, decoded)
 }
 
 func TestLoadReturnsWhatSaveWrote(t *testing.T) {

@@ -156,11 +156,8 @@ func newTestNetwork(t testing.TB, validatorCount int) *testNetwork {
 	for index := range validators {
 		validators[index].PublicKey = sha256.Sum256(wire.AppendUvarint(nil, index))
 	}
-	network, err := genesis.NewWithTestWallets(genesis.Options{
-		Validators: validators, LaneCount: 2, PeakRate: 100, TimeMillis: uint64(testStartTime.UnixMilli()), WireVersion: wire.Version9,
-	}, testWalletCount)
+	network, err := genesis.NewWithTestWallets(genesis.Options{Validators: validators, LaneCount: 2, PeakRate: 100, TimeMillis: uint64(testStartTime.UnixMilli())}, testWalletCount)
 	require.NoError(t, err)
-	network.WireVersion = currentVersion // The network ID selects the batchers and leaders, so it does not follow the wire version.
 	n := &testNetwork{t: t, genesis: network, now: testStartTime, replicas: make([]*Replica, validatorCount), nextTicks: map[*Replica]time.Time{}}
 	for range validators {
 		n.disks = append(n.disks, &testDisk{})

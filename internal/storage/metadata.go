@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 	"syscall"
@@ -58,6 +59,8 @@ type metadata struct {
 	walEnd wal.Position
 	// formattedKey is the public key that was passed to Format, or to the last Open.
 	formattedKey [32]byte
+	// laterWireVersionCount is the wire version of the genesis minus wire.Version9. The encoding omits 0.
+	laterWireVersionCount int
 }
 
 // isFormatted reports whether Format wrote m, and no Open has bound it to a network since.
@@ -86,6 +89,9 @@ func (m metadata) encode() []byte {
 	}
 	encoded = wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(encoded, m.sealBirthNanos), m.walEnd.Sequence), uint64(m.walEnd.Offset))
 	encoded = append(wire.AppendUvarint(wire.AppendUvarint(encoded, m.positionInode), m.storedNumber), m.formattedKey[:]...)
+	if m.laterWireVersionCount != 0 {
+		encoded = wire.AppendUvarint(encoded, m.laterWireVersionCount)
+	}
 	return binary.LittleEndian.AppendUint32(encoded, segment.ComputeChecksum(0, encoded))
 }
 
@@ -113,6 +119,9 @@ func decodeMetadata(encoded []byte) (metadata, error) {
 		decoded.sealBirthNanos, decoded.walEnd.Sequence, decoded.walEnd.Offset = reader.ReadUvarint(), reader.ReadUvarint(), int64(reader.ReadUvarint())
 		decoded.positionInode, decoded.storedNumber = reader.ReadUvarint(), reader.ReadUvarint()
 		reader.ReadInto(decoded.formattedKey[:])
+	}
+	if version >= 8 && reader.CountRemaining() > 0 {
+		decoded.laterWireVersionCount = reader.ReadInt(math.MaxUint8)
 	}
 	if err := reader.Finish(); err != nil {
 		return metadata{}, fmt.Errorf("metadata file: %w: %w", err, disk.ErrDamaged)

@@ -17,6 +17,7 @@ import (
 	"voltra.dev/voltra/internal/storage/history"
 	"voltra.dev/voltra/internal/storage/imagefile"
 	"voltra.dev/voltra/internal/storage/wal"
+	"voltra.dev/voltra/internal/wire"
 )
 
 var (
@@ -100,7 +101,7 @@ func (o *opener) checkIdentity() error {
 	if err := disk.PrepareDirectory(o.options.FS, o.options.Directory); err != nil {
 		return err
 	}
-	expected := metadata{network: o.options.Genesis.NetworkID, self: o.options.Self}
+	expected := metadata{network: o.options.Genesis.NetworkID, self: o.options.Self, laterWireVersionCount: o.options.Genesis.WireVersion - wire.Version9}
 	found, err := readMetadata(o.options.FS, o.options.Directory)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged):
@@ -111,13 +112,16 @@ func (o *opener) checkIdentity() error {
 		return errFormattedWithoutKey
 	case found.isFormatted():
 		o.metadata, o.isFormatted = found, true
-		o.metadata.network, o.metadata.self = expected.network, expected.self
+		o.metadata.network, o.metadata.self, o.metadata.laterWireVersionCount = expected.network, expected.self, expected.laterWireVersionCount
 		if found.formattedKey != o.options.PublicKey { // R13: this key can have voted
 			o.metadataError = fmt.Errorf("%w: it was formatted for the public key %x", errNotFormatted, found.formattedKey)
 		}
 	case found.network != expected.network || found.self != expected.self && !found.hasKey(o.options.PublicKey):
 		return fmt.Errorf("%w: it was written by validator %d of network %x, and this is validator %d of network %x",
 			ErrWrongIdentity, found.self, found.network[:], expected.self, expected.network[:])
+	case found.laterWireVersionCount != expected.laterWireVersionCount: // A replay by other rules would look like damage.
+		return fmt.Errorf("%w: its network began with wire version %d, and wire_version in the genesis file is %d; restore the unedited file",
+			ErrWrongIdentity, wire.Version9+found.laterWireVersionCount, o.options.Genesis.WireVersion)
 	default:
 		o.metadata = found
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/internal/storage/storagetest"
 )
 
@@ -19,5 +20,17 @@ func TestDirectoryFollowsItsKeyToAnotherPeerID(t *testing.T) {
 		_, recovery := storagetest.OpenStore(t, options)
 		require.False(t, recovery.IsStale)
 		chain.RequireRoot(t, recovery.State, 3)
+	})
+}
+
+func TestDirectoryOpensWithNoOtherWireVersionOfItsGenesis(t *testing.T) {
+	chain := newSmallChain(t)
+	synctest.Test(t, func(t *testing.T) {
+		files, _ := buildDisk(t, chain, 3)
+		options := getSmallOptions(chain, files)
+		options.Genesis = new(*chain.Genesis)
+		options.Genesis.WireVersion++
+		_, _, err := storage.Open(options)
+		require.ErrorContains(t, err, "restore the unedited file")
 	})
 }

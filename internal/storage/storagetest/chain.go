@@ -19,6 +19,7 @@ import (
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/storage"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -74,7 +75,8 @@ func NewChain(t testing.TB, options Options, checkpointCount int) *Chain {
 	}
 	var err error
 	c.Genesis, err = genesis.NewWithTestWallets(genesis.Options{
-		Validators: validators, TimeMillis: 1_700_000_000_000, ImageInterval: options.ImageInterval, PeakRate: 10 * options.PaymentCount,
+		WireVersion: wire.Version9, // Tests convert its directories to the formats of earlier releases.
+		Validators:  validators, TimeMillis: 1_700_000_000_000, ImageInterval: options.ImageInterval, PeakRate: 10 * options.PaymentCount,
 	}, options.WalletCount)
 	require.NoError(t, err)
 	c.Membership = membership.NewHistory(c.Genesis)

@@ -44,7 +44,7 @@ type Network struct {
 // NewNetwork returns a network without changes. It panics if validatorCount is invalid.
 func NewNetwork(validatorCount int, timeMillis uint64) *Network {
 	n := &Network{validators: map[int]genesis.Validator{}, signers: map[[32]byte]*keyring.Keyring{}}
-	options := genesis.Options{TimeMillis: timeMillis, WireVersion: wire.Version9} // Stored test data has its network ID.
+	options := genesis.Options{TimeMillis: timeMillis, WireVersion: wire.Version9} // The shared test vectors hold its genesis file and configurations.
 	for number := range validatorCount {
 		options.Validators = append(options.Validators, n.getValidator(number))
 	}
