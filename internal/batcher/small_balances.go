@@ -18,7 +18,7 @@ func (b *Batcher) promoteOccasional(limit int) {
 	}
 	var promoted []*queuedPayment
 	for _, queued := range b.queue[limit:] {
-		if chain := b.chains.GetChain(&queued.Payment); chain.IsOccasional(queued.Sequence) && queued.Sequence == chain.NextSequence && chain.CanEnter(&queued.Payment) {
+		if chain := b.chains.GetChain(&queued.Payment); chain.IsOccasional(&queued.Payment) && queued.Sequence == chain.NextSequence && chain.CanEnter(&queued.Payment) {
 			promoted = append(promoted, queued)
 		}
 	}

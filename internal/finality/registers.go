@@ -24,10 +24,21 @@ func (t *Tracker) getLiveRegister(address *payment.Address) uint64 {
 	return max(t.epochs[0].registers[*address], t.epochs[1].registers[*address])
 }
 
+// CountRecentLocks returns the number of locks that are final in a live epoch and have the payer of spend.
+func (t *Tracker) CountRecentLocks(spend *lane.Payment) uint64 {
+	if !spend.IsOfReserve() {
+		return 0
+	}
+	return t.epochs[0].lockCounts[spend.Payer] + t.epochs[1].lockCounts[spend.Payer]
+}
+
 // updateRegister applies a payment of a reserve that has become final in live.
 func (t *Tracker) updateRegister(live *epochState, spend *lane.Payment) {
 	if live.registers == nil {
-		live.registers = map[payment.Address]uint64{}
+		live.registers, live.lockCounts = map[payment.Address]uint64{}, map[payment.Address]uint64{}
+	}
+	if spend.Kind == payment.KindLock {
+		live.lockCounts[spend.Payer]++
 	}
 	address := spend.GetRegister()
 	live.registers[address], _ = spend.UpdateRegister(t.getRegister(&address))

@@ -62,6 +62,7 @@ type epochState struct {
 	spends     []*lane.Payment
 	requests   requestIndex               // those that spends have settled
 	registers  map[payment.Address]uint64 // those of the reserves among spends
+	lockCounts map[payment.Address]uint64 // of each reserve among spends
 	blocked    []*lane.Payment            // in order of decision
 }
 

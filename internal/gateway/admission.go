@@ -189,7 +189,7 @@ func (g *Gateway) choosePriority(tracked *trackedPayment, hasEntry bool) payerch
 // all wait for its next coin, so each ranks after those that were pending at its admission.
 func (g *Gateway) computePriority(tracked *trackedPayment) payerchain.Priority {
 	chain := g.chains.GetChain(tracked.candidate)
-	return chain.GetPriorityAt(max(tracked.candidate.Sequence, chain.FinalSequence+tracked.earlierCount))
+	return chain.GetPriorityAt(tracked.candidate, max(tracked.candidate.Sequence, chain.FinalSequence+tracked.earlierCount))
 }
 
 // isBehindGap reports whether a payment has waited gapReportDelay, and an earlier coin of its payer still has no usable entry.

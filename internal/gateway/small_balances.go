@@ -12,7 +12,7 @@ func (c *admissionController) hasReserve(priority payerchain.Priority) bool {
 // Voids have a reserve of their own, because each holds its share until its outcome, which can need a checkpoint.
 func (g *Gateway) acquireReserve(tracked *trackedPayment, priority payerchain.Priority) bool {
 	candidate := tracked.candidate
-	if priority == payerchain.PriorityBlocked || !g.chains.GetChain(candidate).IsOccasional(candidate.Sequence) {
+	if priority == payerchain.PriorityBlocked || !g.chains.GetChain(candidate).IsOccasional(candidate) {
 		return false
 	}
 	if !g.isVoiding(tracked.submittedAt, tracked) {

@@ -18,6 +18,7 @@ type Snapshot interface {
 type Accounts interface {
 	GetPayer(candidate *lane.Payment) ledger.Account
 	CountRecentSpends(candidate *lane.Payment) uint64
+	CountRecentLocks(candidate *lane.Payment) uint64
 	IsBehindEarlierSpend(candidate *lane.Payment, epoch uint64) bool
 	IsDepositAllowed(candidate *lane.Payment) bool
 	IsSettled(candidate *lane.Payment) bool
@@ -141,6 +142,7 @@ func (c *Cache) computeChain(candidate *lane.Payment) Chain {
 	chain := Chain{
 		Account: payer, LastLane: -1, index: len(c.chains),
 		FinalSequence: payer.NextSequence, finalBalance: payer.Balance, recentSpendCount: c.accounts.CountRecentSpends(candidate),
+		recentLockCount: c.accounts.CountRecentLocks(candidate),
 	}
 	if closingEpoch := c.GetClosingEpoch(); c.accounts.IsBehindEarlierSpend(candidate, closingEpoch) {
 		chain.Epoch, chain.epochSequence = closingEpoch+1, payer.NextSequence-1

@@ -49,7 +49,7 @@ type Chain struct {
 	// Epoch is the earliest epoch in which the payments after epochSequence can apply (R5).
 	Epoch, epochSequence uint64
 	// The following fields cover only the final payments.
-	FinalSequence, finalBalance, recentSpendCount uint64
+	FinalSequence, finalBalance, recentSpendCount, recentLockCount uint64
 }
 
 // CanEnter reports whether the payments before candidate all have entries, and leave the funds for it.
@@ -70,9 +70,17 @@ func (c *Chain) IsNearRun(candidate *lane.Payment) bool {
 	return candidate.Sequence <= c.NextSequence+2*(c.NextSequence-c.FinalSequence)
 }
 
-// IsOccasional reports whether sequence is the payer's next one, and at most its second since the applied checkpoint.
-func (c *Chain) IsOccasional(sequence uint64) bool {
-	return sequence == c.FinalSequence && c.recentSpendCount <= 1
+// IsOccasional reports whether candidate is the payer's next payment, and at most its second since the applied checkpoint.
+func (c *Chain) IsOccasional(candidate *lane.Payment) bool {
+	return candidate.Sequence == c.FinalSequence && c.countRecentSpends(candidate) <= 1
+}
+
+// countRecentSpends omits the locks for a capture. Otherwise the owner of a reserve could starve its operator in an overload.
+func (c *Chain) countRecentSpends(candidate *lane.Payment) uint64 {
+	if candidate.Kind == payment.KindCapture {
+		return c.recentSpendCount - min(c.recentSpendCount, c.recentLockCount)
+	}
+	return c.recentSpendCount
 }
 
 // IsMisordered reports whether an earlier payment of the payer is in a later epoch than entry, so that the checkpoint leaves entry out.
@@ -106,12 +114,12 @@ func (c *Chain) extendRun(candidate *lane.Payment, laneIndex int, epoch uint64) 
 
 // GetPriority returns the priority of candidate. That never rises with the sequence number, and is never PriorityBlocked.
 func (c *Chain) GetPriority(candidate *lane.Payment) Priority {
-	return c.GetPriorityAt(candidate.Sequence)
+	return c.GetPriorityAt(candidate, candidate.Sequence)
 }
 
-// GetPriorityAt is GetPriority for a payment with the given sequence number.
-func (c *Chain) GetPriorityAt(sequence uint64) Priority {
-	earlierCount := c.recentSpendCount + min(max(sequence, c.FinalSequence)-c.FinalSequence, MaxSequenceGap)
+// GetPriorityAt is GetPriority for candidate with the given sequence number.
+func (c *Chain) GetPriorityAt(candidate *lane.Payment, sequence uint64) Priority {
+	earlierCount := c.countRecentSpends(candidate) + min(max(sequence, c.FinalSequence)-c.FinalSequence, MaxSequenceGap)
 	return c.ComputePriority(earlierCount)
 }
 
