@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/genesis"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/wire"
@@ -152,9 +151,6 @@ func TestSetRecoveryAccountSucceedsOnlyIfItsRecordCounts(t *testing.T) {
 
 // The first deposit never reaches the ledger, and the call is repeated after the retention of the validators.
 func TestReserveIsOpenedAfterAForgottenDeposit(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB1302", "the repeated call has paid no deposit") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		path, file := getWalletPath(t), ReserveFile{Path: filepath.Join(t.TempDir(), "reserve"), Key: payerKey}
 		wallet := f.openWallet(t, path, f.serveQueriesOnly(serveNothing))

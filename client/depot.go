@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"voltra.dev/voltra/internal/statefile"
 	"voltra.dev/voltra/payment"
 )
 
@@ -16,7 +17,7 @@ const maxConcurrentCaptures = 128
 // CaptureStatus is the state of one voucher after Client.CaptureFares.
 type CaptureStatus string
 
-// Only CaptureFinal and CaptureEarlier mean that money has moved.
+// Only CaptureFinal and CaptureEarlier mean that money has moved. CaptureFinal is the first report of that payment.
 const (
 	CaptureFinal   CaptureStatus = "captured"
 	CaptureEarlier CaptureStatus = "captured_earlier"
@@ -25,7 +26,8 @@ const (
 	// CaptureLost is proven not to be captured. A later call tries again, which succeeds for LossUnfunded after a deposit.
 	CaptureLost CaptureStatus = "lost"
 	// CaptureUnattributed cannot be captured, because its number is used, and nothing proves by which voucher.
-	// A call with another journal can have captured it.
+	// A call with another journal can have captured it. With LossExpired, the ledger no longer shows whether the number
+	// was used, so the fare is lost unless another journal has its capture.
 	CaptureUnattributed CaptureStatus = "unattributed"
 	// CaptureUnknown has no verified outcome yet. Repeat the call.
 	CaptureUnknown CaptureStatus = "unknown"
@@ -40,7 +42,7 @@ const (
 	LossNumberUsed Loss = "number_used"
 	LossUnfunded   Loss = "unfunded"
 	LossExpired    Loss = "expired"
-	// LossSecondExit is a completion of a voucher that another fare has used. A rider who taps out at two gates causes one too.
+	// LossSecondExit is a fare of a voucher that another fare has used. A rider who taps out at two gates causes one too.
 	LossSecondExit Loss = "second_exit"
 	// LossInvalid is a fare that no reader of this operator accepts.
 	LossInvalid Loss = "invalid"
@@ -63,7 +65,7 @@ type Capture struct {
 }
 
 func (c *Capture) setCaptured(status CaptureStatus, signed *payment.Signed, network payment.NetworkID) {
-	c.Status, c.Amount, c.PaymentID, c.Detail = status, signed.Amount, signed.ComputeID(network), ""
+	c.Status, c.Loss, c.Amount, c.PaymentID, c.Detail = status, "", signed.Amount, signed.ComputeID(network), ""
 }
 
 // DepotConfig configures Client.CaptureFares.
@@ -88,7 +90,7 @@ type journalRecord struct {
 	TapID payment.Reference `json:"tap_id,omitzero"`
 }
 
-func (r journalRecord) checkFields() error {
+func (r *journalRecord) checkFields() error {
 	if r.Payment == (payment.Signed{}) {
 		return errors.New(`the field "payment" is missing, so the file is no journal of captures`)
 	}
@@ -100,14 +102,16 @@ type depot struct {
 	client  *Client
 	network payment.NetworkID
 	key     *payment.Key
-	journal *lineFile
+	journal *statefile.Log[journalRecord]
+	// startTime follows the signing of all fares.
+	startTime time.Time
 	// records holds the journal as it was opened.
 	records map[payment.Voucher]journalRecord
 
 	finalMutex    sync.Mutex
 	finalCaptures map[voucherNumber]payment.Signed
 
-	epochMutex      sync.Mutex // guards the following fields
+	epochLock       chan struct{} // capacity 1; guards the following fields, also during a request
 	lastEpoch       uint64
 	lastEpochReadAt time.Time
 }
@@ -116,13 +120,13 @@ type depot struct {
 // It returns one result for each voucher, and one for each LossSecondExit. ctx limits the whole call, and a loss takes about 20 s.
 // An error is about the journal.
 func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []Fare) (captures []Capture, err error) {
-	journal, records, err := openLineFile[journalRecord](config.JournalPath)
+	journal, records, err := statefile.OpenLog(config.JournalPath, (*journalRecord).checkFields)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, journal.closeFile()) }()
+	defer func() { err = errors.Join(err, journal.Close()) }()
 	d := &depot{
-		client: c, network: c.config.Network.GetID(), key: config.Key, journal: journal,
+		client: c, network: c.config.Network.GetID(), key: config.Key, journal: journal, startTime: time.Now(), epochLock: make(chan struct{}, 1),
 		records: map[payment.Voucher]journalRecord{}, finalCaptures: map[voucherNumber]payment.Signed{},
 	}
 	for _, record := range records {
@@ -145,7 +149,7 @@ func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []F
 	}
 	running.Wait()
 	d.attributeNumbers(settling, captures)
-	return captures, nil
+	return appendUnderpaidFares(settling, captures), nil
 }
 
 // captureVoucher signs a further capture only after the verified end of the previous one: its outcome, or the checkpoint of its last epoch.
@@ -159,9 +163,9 @@ func (d *depot) captureVoucher(ctx context.Context, fare *Fare, capture *Capture
 	var refusal error
 	defer func() { err = errors.Join(err, refusal) }()
 	for isResumed := isRecorded && record.Status == payment.StatusPending; ctx.Err() == nil; isRecorded, isResumed = true, false {
-		timeout := d.client.config.Timeout
+		timeout := forgottenOutcomeTimeout
 		if isRecorded && !isResumed {
-			if err := d.explainRefusal(ctx, fare, capture, record.Epoch); capture.Status != CaptureUnknown {
+			if err := d.explainRefusal(ctx, fare, capture, &record); capture.Status != CaptureUnknown {
 				refusal = nil
 				return err
 			} else if err != nil {
@@ -169,7 +173,7 @@ func (d *depot) captureVoucher(ctx context.Context, fare *Fare, capture *Capture
 			}
 		}
 		if !isResumed {
-			if record, err = d.signCapture(ctx, fare); err != nil {
+			if record, err = d.signCapture(ctx, fare, &record); err != nil {
 				return err
 			}
 			timeout = payment.MaxRangedLifetime // A declined capture is refused only after its last epoch.
@@ -183,8 +187,12 @@ func (d *depot) captureVoucher(ctx context.Context, fare *Fare, capture *Capture
 		}
 		// A duplicate has moved no money: another voucher of the reserve has the same reference.
 		record.Status, record.Epoch, refusal = result.Status, result.Epoch, err
-		if err = d.recordOutcome(&record); result.Status == payment.StatusFinal {
-			capture.setCaptured(CaptureFinal, &record.Payment, d.network)
+		isFirst, err := d.recordOutcome(&record)
+		if result.Status == payment.StatusFinal {
+			// Another journal can have sent the same payment before, and this one for a voucher that differs only in its amount.
+			if capture.Status = CaptureUnattributed; isFirst && (isResumed || !result.IsRepeat) {
+				capture.setCaptured(CaptureFinal, &record.Payment, d.network)
+			}
 			return err
 		} else if err != nil {
 			return err
@@ -194,11 +202,11 @@ func (d *depot) captureVoucher(ctx context.Context, fare *Fare, capture *Capture
 }
 
 // recordOutcome omits a second final capture of a number. That is the first one again, found for a voucher that differs only in its amount.
-func (d *depot) recordOutcome(record *journalRecord) error {
+func (d *depot) recordOutcome(record *journalRecord) (isFirst bool, err error) {
 	if !d.indexCapture(record) {
-		return nil
+		return false, nil
 	}
-	return d.journal.appendValue(record)
+	return true, d.journal.Append(record)
 }
 
 // indexCapture returns false if record is final and its number has a final capture already.
@@ -229,21 +237,25 @@ func (d *depot) submitCapture(ctx context.Context, signed *payment.Signed, timeo
 	return d.client.Submit(ctx, signed, ExpectAnySale())
 }
 
-func (d *depot) signCapture(ctx context.Context, fare *Fare) (journalRecord, error) {
+// signCapture records the capture that follows previous, which can be the zero value.
+func (d *depot) signCapture(ctx context.Context, fare *Fare, previous *journalRecord) (journalRecord, error) {
 	lastEpoch, err := d.getLastEpoch(ctx)
 	if err != nil {
 		return journalRecord{}, err
 	}
+	if previous.Status == payment.StatusDuplicate { // The capture of another voucher has settled each request with that last epoch.
+		lastEpoch = max(lastEpoch, previous.Payment.LastEpoch+1)
+	}
 	record := journalRecord{Payment: d.key.SignCapture(d.network, &fare.Voucher.Voucher, fare.Amount, lastEpoch), Type: fare.Type, TapID: fare.TapID}
-	if err := d.journal.appendValue(&record); err != nil {
+	if err := d.journal.Append(&record); err != nil {
 		return record, fmt.Errorf("no capture was sent: %w", err)
 	}
 	return record, nil
 }
 
 func (d *depot) getLastEpoch(ctx context.Context) (uint64, error) {
-	d.epochMutex.Lock()
-	defer d.epochMutex.Unlock()
+	d.epochLock <- struct{}{}
+	defer func() { <-d.epochLock }()
 	if time.Since(d.lastEpochReadAt) > reservePaymentLifetime/2 {
 		lastEpoch, err := d.client.ComputeLastEpoch(ctx, reservePaymentLifetime)
 		if err != nil {

@@ -41,13 +41,35 @@ func (d *depot) mergeFares(fares []Fare, capturesOpenHolds bool) (settling []*Fa
 		}
 		addResult(chosen, CaptureUnknown, "", "")
 		for _, fare := range groups[voucher] {
-			// A hold that is captured in full has paid for any exit.
-			if fare.Type == FareCompletion && chosen.Type != FareHold && (chosen.Type == FareSingle || fare.TapID != chosen.TapID) {
+			if !isPaidBy(fare, chosen) {
 				addResult(fare, CaptureLost, LossSecondExit, "")
 			}
 		}
 	}
 	return settling, captures
+}
+
+// isPaidBy reports whether the capture of chosen settles fare, which has the same voucher.
+func isPaidBy(fare, chosen *Fare) bool {
+	switch {
+	case fare.Type == FareHold: // It only bounds its completion.
+		return true
+	case fare.Amount > chosen.Amount:
+		return false
+	default: // A hold that is captured in full has paid for any exit.
+		return chosen.Type == FareHold || fare.Type == chosen.Type && (fare.Type == FareSingle || fare.TapID == chosen.TapID)
+	}
+}
+
+// appendUnderpaidFares adds a loss for each fare whose voucher another journal has captured for a cheaper one.
+func appendUnderpaidFares(settling []*Fare, captures []Capture) []Capture {
+	for index, fare := range settling {
+		if lost := captures[index]; lost.Status == CaptureEarlier && lost.Amount < fare.Amount && fare.Type != FareHold {
+			lost.Status, lost.Loss, lost.Amount, lost.PaymentID = CaptureLost, LossSecondExit, fare.Amount, payment.ID{}
+			captures = append(captures, lost)
+		}
+	}
+	return captures
 }
 
 // chooseFare returns the fare of a voucher whose amount counts: that of the journal, a single fare, the highest completion, or a hold.

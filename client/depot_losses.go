@@ -1,30 +1,46 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"voltra.dev/voltra/payment"
 )
 
-// explainRefusal sets the result of a voucher whose capture cannot apply after minCheckpoint, unless proven accounts allow another capture.
+// explanationTimeout covers the last epoch of a capture. After it, a reserve without proofs no longer delays the other fares.
+const explanationTimeout = time.Minute
+
+// explainRefusal sets the result of a voucher whose capture cannot apply after the epoch of record, unless proven accounts allow another capture.
 // The register is read after the balance, so it reflects every capture that has lowered that balance.
-func (d *depot) explainRefusal(ctx context.Context, fare *Fare, capture *Capture, minCheckpoint uint64) error {
+func (d *depot) explainRefusal(ctx context.Context, fare *Fare, capture *Capture, record *journalRecord) error {
+	ctx, cancel := context.WithTimeout(ctx, explanationTimeout)
+	defer cancel()
 	voucher := &fare.Voucher.Voucher
-	account, err := d.client.readExistingAccount(ctx, capture.Reserve, minCheckpoint)
-	if err != nil {
-		return err
+	for minCheckpoint, outdatedError := record.Epoch, error(nil); ; {
+		account, err := d.client.readExistingAccount(ctx, capture.Reserve, minCheckpoint)
+		if err != nil {
+			return cmp.Or(outdatedError, err)
+		}
+		register, err := d.client.readAccountOrAbsence(ctx, payment.ComputeRegisterAddress(capture.Reserve, voucher.Number/payment.VouchersPerRegister), account.Checkpoint.Number)
+		if err != nil {
+			return err
+		}
+		classified := *capture
+		classifyRefusal(&classified, voucher, account, register, time.Now())
+		// An older checkpoint can lack the deposit that the voucher was signed for, or its capture. A register only rises.
+		if classified.Status != CaptureLost || account.hasCurrentCheckpoint && d.startTime.Sub(account.Checkpoint.Cutoff) <= maxClockOffset {
+			if *capture = classified; capture.Status == CaptureUnattributed {
+				return d.recoverCapture(ctx, fare, capture, record, register.Checkpoint.Number)
+			}
+			return nil
+		}
+		minCheckpoint = account.Checkpoint.Number + 1
+		outdatedError = fmt.Errorf("%w: no gateway proves the reserve in a recent checkpoint%s", ErrUnproven, d.client.checks.describeClock())
 	}
-	register, err := d.client.readAccountOrAbsence(ctx, payment.ComputeRegisterAddress(capture.Reserve, voucher.Number/payment.VouchersPerRegister), account.Checkpoint.Number)
-	if err != nil {
-		return err
-	}
-	if classifyRefusal(capture, voucher, account, register, time.Now()); capture.Status == CaptureUnattributed {
-		return d.recoverCapture(ctx, fare, capture)
-	}
-	return nil
 }
 
 // classifyRefusal leaves capture unchanged if the voucher can be captured. The journal can be incomplete,
@@ -36,8 +52,10 @@ func classifyRefusal(capture *Capture, voucher *payment.Voucher, account, regist
 	}
 	switch {
 	case !voucher.IsCapturable(register.NextSequence):
-		capture.Status = CaptureUnattributed
-		capture.IsOwnerDishonest = register.NextSequence>>payment.VouchersPerRegister != voucher.ExpiresAt && precedesExpiry(register)
+		isReused := register.NextSequence>>payment.VouchersPerRegister != voucher.ExpiresAt
+		if capture.Status, capture.IsOwnerDishonest = CaptureUnattributed, isReused && precedesExpiry(register); isReused && !capture.IsOwnerDishonest {
+			capture.Loss = LossExpired
+		}
 	case max(now.Unix(), account.Checkpoint.Cutoff.Unix()) >= int64(voucher.ExpiresAt):
 		capture.Status, capture.Loss = CaptureLost, LossExpired
 	case account.Balance < capture.Amount:
@@ -45,20 +63,21 @@ func classifyRefusal(capture *Capture, voucher *payment.Voucher, account, regist
 	}
 }
 
-// recoverCapture adds the voucher's final capture to the journal if a gateway proves one. Finding none proves nothing.
-func (d *depot) recoverCapture(ctx context.Context, fare *Fare, capture *Capture) error {
+// recoverCapture adds the voucher's final capture to the journal if a gateway proves one. record is the latest capture of this journal,
+// and the voucher's register forbids any after checkpoint.
+func (d *depot) recoverCapture(ctx context.Context, fare *Fare, capture *Capture, record *journalRecord, checkpoint uint64) error {
 	if _, isCaptured := d.getFinalCapture(&fare.Voucher.Voucher); isCaptured {
 		return nil
 	}
-	ctx, cancel := d.client.limitContext(ctx)
+	searchContext, cancel := context.WithTimeout(ctx, forgottenOutcomeTimeout)
 	defer cancel()
 	voucher := &fare.Voucher.Voucher
 	reader := saleReader{client: d.client, sale: Sale{payee: voucher.Operator, amount: fare.Amount, reference: voucher.Reference, minAmount: 1}}
 	signCapture := func(claim *reportedPayment) payment.Signed {
 		return d.key.SignCapture(d.network, voucher, claim.Payment.Amount, claim.Payment.LastEpoch)
 	}
-	found, err := awaitFirstValue(queryWithFanout(ctx, d.client, 1, func(gateway string) (*reportedPayment, error) {
-		claim, err := reader.findProvenPayment(ctx, gateway, func(claim *reportedPayment) bool {
+	found, err := awaitFirstValue(queryWithFanout(searchContext, d.client, 1, func(gateway string) (*reportedPayment, error) {
+		claim, err := reader.findProvenPayment(searchContext, gateway, func(claim *reportedPayment) bool {
 			return claim.Payment.Amount <= voucher.Amount && new(signCapture(claim)).ComputeID(d.network) == claim.PaymentID
 		})
 		if claim == nil {
@@ -66,11 +85,39 @@ func (d *depot) recoverCapture(ctx context.Context, fare *Fare, capture *Capture
 		}
 		return claim, err
 	}))
-	if err != nil {
+	switch {
+	case err == nil:
+		final := journalRecord{Status: payment.StatusFinal, Payment: signCapture(found), Type: fare.Type, TapID: fare.TapID}
+		isFirst, err := d.recordOutcome(&final)
+		if isFirst && record.Status == payment.StatusPending && record.Payment == final.Payment {
+			capture.setCaptured(CaptureFinal, &final.Payment, d.network)
+		}
+		return err
+	case capture.Loss != LossExpired:
 		capture.Detail = "this journal has no final capture of its number, and no gateway proves one; use the journal that has it, or add an archive as a gateway"
-		return nil
+	case d.hasNoPayment(ctx, &reader, checkpoint):
+		capture.Status = CaptureLost
+	default:
+		capture.Detail = "a later term has overwritten its register, and this journal has no final capture of it; it is lost unless another journal has one"
 	}
-	return d.recordOutcome(&journalRecord{Status: payment.StatusFinal, Payment: signCapture(found), Type: fare.Type, TapID: fare.TapID})
+	return nil
+}
+
+// hasNoPayment reports whether an honest gateway has searched all checkpoints up to lastEpoch, and lists no payment of the sale.
+func (d *depot) hasNoPayment(ctx context.Context, reader *saleReader, lastEpoch uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, forgottenOutcomeTimeout)
+	defer cancel()
+	missingCount := d.client.countAbsenceReports()
+	for answer := range queryWithFanout(ctx, d.client, missingCount, func(gateway string) ([]reportedPayment, error) {
+		return reader.fetchPayments(ctx, gateway, saleQuery{hasOtherAmounts: true, limit: 1, requiredEpochs: payment.EpochRange{First: 1, Last: lastEpoch}})
+	}) {
+		if answer.err == nil && len(answer.value) == 0 {
+			if missingCount--; missingCount == 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // attributeNumbers runs after all captures. It names the voucher that has each used number, and the owners who have signed one twice.

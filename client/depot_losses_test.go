@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/statefile"
 	"voltra.dev/voltra/payment"
 )
 
@@ -29,10 +31,19 @@ func (f *fakeNetwork) serveReserve(vouchers ...payment.Voucher) http.HandlerFunc
 		captures = append(captures, new(lane.NewPayment(f.GetID(), &signed)))
 	}
 	state.Commit(state.Prepare(ledger.Input{TimeMillis: uint64(time.Now().UnixMilli()), Eligible: captures}))
-	snapshot := &fakeSnapshot{state: state, header: *state.GetHeader()}
-	snapshot.header.Number = fakeEpoch
-	snapshot.certificate = f.buildCertificate(&snapshot.header, f.quorum)
-	return routeRequests("/proof", snapshot.serveProofs(0), f.serveHonestly)
+	var mutex sync.Mutex
+	var snapshot *fakeSnapshot
+	return routeRequests("/proof", func(writer http.ResponseWriter, request *http.Request) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		// A loss needs a current checkpoint.
+		if snapshot == nil || strings.Contains(request.URL.Path, "/accounts/") && measureAge(snapshot.header.TimeMillis) > time.Second {
+			snapshot = &fakeSnapshot{state: state, header: *state.GetHeader()}
+			snapshot.header.Number, snapshot.header.TimeMillis, snapshot.header.PreviousTimeMillis = fakeEpoch, uint64(time.Now().UnixMilli()), uint64(time.Now().UnixMilli())
+			snapshot.certificate = f.buildCertificate(&snapshot.header, f.quorum)
+		}
+		snapshot.serveProofs(0)(writer, request)
+	}, f.serveHonestly)
 }
 
 func (f *fakeNetwork) signFare(number uint16, amount uint64, lifetime time.Duration) Fare {
@@ -44,15 +55,15 @@ func (f *fakeNetwork) signFare(number uint16, amount uint64, lifetime time.Durat
 // captureRefusedFares returns the results for fares whose captures are refused in a journal that has a final capture of each of journaled.
 func (f *fakeNetwork) captureRefusedFares(t *testing.T, journaled, fares []Fare, gateways ...http.HandlerFunc) string {
 	config := DepotConfig{Key: transportKey, JournalPath: filepath.Join(t.TempDir(), "journal")}
-	journal, _, err := openLineFile[journalRecord](config.JournalPath)
+	journal, _, err := statefile.OpenLog(config.JournalPath, (*journalRecord).checkFields)
 	require.NoError(t, err)
 	for status, listed := range map[payment.Status][]Fare{payment.StatusFinal: journaled, payment.StatusRefused: fares} {
 		for _, fare := range listed {
 			signed := transportKey.SignCapture(f.GetID(), &fare.Voucher.Voucher, fare.Amount, fakeEpoch)
-			require.NoError(t, journal.appendValue(journalRecord{Status: status, Payment: signed, Type: fare.Type, Epoch: fakeEpoch}))
+			require.NoError(t, journal.Append(&journalRecord{Status: status, Payment: signed, Type: fare.Type, Epoch: fakeEpoch}))
 		}
 	}
-	require.NoError(t, journal.closeFile())
+	require.NoError(t, journal.Close())
 	var results []string
 	for _, capture := range requireValue(f.newClient(t, gateways...).CaptureFares(limitTime(t, time.Minute), config, fares)) {
 		results = append(results, fmt.Sprintf("%s/%s/%t", capture.Status, capture.Loss, capture.IsOwnerDishonest))
@@ -75,7 +86,7 @@ func TestDepotReportsLossesAndDishonestyOnlyWithProof(t *testing.T) {
 			"two vouchers with one number":     {nil, []Fare{fare, rival}, []http.HandlerFunc{captured}, "unattributed//true unattributed//true"},
 			"the other voucher is captured":    {[]Fare{fare}, []Fare{rival}, []http.HandlerFunc{captured}, "lost/number_used/true"},
 			"overdraft":                        {nil, []Fare{overdraft, otherRegister}, []http.HandlerFunc{captured}, "lost/unfunded/true lost/unfunded/true"},
-			"register reused after the expiry": {nil, []Fare{expired}, []http.HandlerFunc{captured}, "unattributed//false"},
+			"register reused after the expiry": {nil, []Fare{expired}, []http.HandlerFunc{captured}, "unattributed/expired/false"},
 			"register reused too early":        {nil, []Fare{f.signFare(2, 10, time.Hour/2)}, []http.HandlerFunc{captured}, "unattributed//true"},
 			"expired":                          {nil, []Fare{expired}, []http.HandlerFunc{f.serveReserve()}, "lost/expired/false"},
 			"a gateway hides the register":     {nil, []Fare{fare}, []http.HandlerFunc{hidingRegister, serveNothing}, "unknown//false"},
@@ -109,8 +120,8 @@ func TestDepotResolvesAForgottenCaptureByItsRegister(t *testing.T) {
 		} {
 			fare, config := f.signFare(0, 200, time.Hour), DepotConfig{Key: transportKey, JournalPath: filepath.Join(t.TempDir(), "journal")}
 			pending := transportKey.SignCapture(f.GetID(), &fare.Voucher.Voucher, fare.Amount, test.lastEpoch)
-			journal, _, err := openLineFile[journalRecord](config.JournalPath)
-			require.NoError(t, errors.Join(err, journal.appendValue(journalRecord{Payment: pending, Type: fare.Type}), journal.closeFile()))
+			journal, _, err := statefile.OpenLog(config.JournalPath, (*journalRecord).checkFields)
+			require.NoError(t, errors.Join(err, journal.Append(&journalRecord{Payment: pending, Type: fare.Type}), journal.Close()))
 			gateway, initialCount := f.serveReserve(), f.getAccount().NextSequence
 			if test.isApplied {
 				gateway = f.serveReserve(fare.Voucher.Voucher)

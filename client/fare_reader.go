@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"voltra.dev/voltra/internal/inputfile"
+	"voltra.dev/voltra/internal/statefile"
 	"voltra.dev/voltra/payment"
 )
 
@@ -40,7 +40,7 @@ type Fare struct {
 	TapID payment.Reference `json:"tap_id,omitzero"`
 }
 
-func (f Fare) checkFields() error {
+func (f *Fare) checkFields() error {
 	if f.Voucher == (payment.EndorsedVoucher{}) {
 		return errors.New(`the field "voucher" is missing, so the file is no log of fares`)
 	}
@@ -66,10 +66,11 @@ type FareReaderConfig struct {
 // FareReader verifies vouchers without a connection, and logs those that it accepts. It is safe for concurrent use.
 type FareReader struct {
 	config FareReaderConfig
-	log    *lineFile
+	log    *statefile.Log[Fare]
 
 	mutex             sync.Mutex // guards the following fields
 	numbers           map[voucherNumber]bool
+	holds             map[payment.Voucher]uint64 // the amounts that count toward the totals
 	reserveTotals     map[payment.Reserve]uint64
 	endorsementTotals map[payment.Signature]uint64
 }
@@ -100,11 +101,14 @@ func OpenFareReader(config FareReaderConfig) (*FareReader, error) {
 	if config.CaptureMargin = cmp.Or(config.CaptureMargin, DefaultCaptureMargin); len(config.EndorsementKeys) == 0 {
 		config.EndorsementKeys = []payment.Address{config.Operator}
 	}
-	log, fares, err := openLineFile[Fare](config.Path)
+	log, fares, err := statefile.OpenLog(config.Path, (*Fare).checkFields)
 	if err != nil {
 		return nil, err
 	}
-	r := &FareReader{config: config, log: log, numbers: map[voucherNumber]bool{}, reserveTotals: map[payment.Reserve]uint64{}, endorsementTotals: map[payment.Signature]uint64{}}
+	r := &FareReader{
+		config: config, log: log, numbers: map[voucherNumber]bool{}, holds: map[payment.Voucher]uint64{},
+		reserveTotals: map[payment.Reserve]uint64{}, endorsementTotals: map[payment.Signature]uint64{},
+	}
 	for index := range fares {
 		r.countFare(&fares[index])
 	}
@@ -112,7 +116,7 @@ func OpenFareReader(config FareReaderConfig) (*FareReader, error) {
 }
 
 // Close unlocks the log.
-func (r *FareReader) Close() error { return r.log.closeFile() }
+func (r *FareReader) Close() error { return r.log.Close() }
 
 // AcceptVoucher verifies fare, and returns nil once it is in the log. reference is that of the request which this reader has
 // shown for the tap. It must be new and random, or a copy of the voucher would pass too. A FareCompletion ignores it.
@@ -130,7 +134,7 @@ func (r *FareReader) AcceptVoucher(fare Fare, reference payment.Reference) error
 	if err := r.checkExposure(&fare); err != nil {
 		return fmt.Errorf("%w: %w", ErrVoucherRejected, err)
 	}
-	if err := r.log.appendValue(&fare); err != nil {
+	if err := r.log.Append(&fare); err != nil {
 		return err
 	}
 	r.countFare(&fare)
@@ -157,13 +161,15 @@ func (r *FareReader) checkVoucher(fare *Fare, reference payment.Reference) error
 	switch voucher := &fare.Voucher.Voucher; {
 	case !slices.Contains(r.config.EndorsementKeys, fare.Voucher.Endorsement.Key):
 		return fmt.Errorf("its endorsement is by the unknown key %s", fare.Voucher.Endorsement.Key)
-	case fare.Type == FareCompletion:
+	case r.config.Denied[voucher.ComputeAddress()]:
+		return fmt.Errorf("its reserve %s is denied", voucher.ComputeAddress())
+	case fare.Type == FareCompletion && int64(voucher.ExpiresAt) <= time.Now().Unix():
+		return fmt.Errorf("it has expired at %s", payment.FormatTime(voucher.ExpiresAt))
+	case fare.Type == FareCompletion: // The reader of its hold has checked the reference and the margin.
 	case reference == payment.Reference{} || voucher.Reference != reference:
 		return fmt.Errorf("its reference is %s, expected the non-zero %s of this tap", voucher.Reference, reference)
 	case int64(voucher.ExpiresAt) < time.Now().Add(r.config.CaptureMargin).Unix():
 		return fmt.Errorf("it expires at %s, which leaves less than %v for its capture", payment.FormatTime(voucher.ExpiresAt), r.config.CaptureMargin)
-	case r.config.Denied[voucher.ComputeAddress()]:
-		return fmt.Errorf("its reserve %s is denied", voucher.ComputeAddress())
 	}
 	return fare.Voucher.Verify(r.config.NetworkID)
 }
@@ -171,11 +177,10 @@ func (r *FareReader) checkVoucher(fare *Fare, reference payment.Reference) error
 // checkExposure requires the mutex.
 func (r *FareReader) checkExposure(fare *Fare) error {
 	voucher, endorsement := &fare.Voucher.Voucher, &fare.Voucher.Endorsement
-	exceeds := func(total, limit uint64) bool { return fare.Amount > limit-min(total, limit) }
+	exceeds := func(total, limit uint64) bool { return r.computeExposure(fare) > limit-min(total, limit) }
 	switch {
 	case r.numbers[fare.getNumber()]:
 		return fmt.Errorf("this reader has accepted number %d of the reserve before", voucher.Number)
-	case fare.Type == FareCompletion:
 	case exceeds(r.endorsementTotals[endorsement.Signature], endorsement.Amount):
 		return fmt.Errorf("the fares at this reader would exceed the endorsed %s", payment.FormatAmount(endorsement.Amount))
 	case exceeds(r.reserveTotals[voucher.Reserve], r.config.Limit):
@@ -184,19 +189,21 @@ func (r *FareReader) checkExposure(fare *Fare) error {
 	return nil
 }
 
+// computeExposure returns what fare adds to the totals. A hold in the same log has counted for its completion.
+func (r *FareReader) computeExposure(fare *Fare) uint64 {
+	if fare.Type == FareCompletion {
+		return fare.Amount - min(fare.Amount, r.holds[fare.Voucher.Voucher])
+	}
+	return fare.Amount
+}
+
 func (r *FareReader) countFare(fare *Fare) {
-	if r.numbers[fare.getNumber()] = true; fare.Type != FareCompletion {
-		r.reserveTotals[fare.Voucher.Voucher.Reserve] += fare.Amount
-		r.endorsementTotals[fare.Voucher.Endorsement.Signature] += fare.Amount
+	r.reserveTotals[fare.Voucher.Voucher.Reserve] += r.computeExposure(fare)
+	r.endorsementTotals[fare.Voucher.Endorsement.Signature] += r.computeExposure(fare)
+	if r.numbers[fare.getNumber()] = true; fare.Type == FareHold {
+		r.holds[fare.Voucher.Voucher] = fare.Amount
 	}
 }
 
-// ReadFares returns the fares in the log of a FareReader.
-func ReadFares(path string) ([]Fare, error) {
-	content, err := inputfile.ReadText(path, maxLineFileBytes)
-	if err != nil {
-		return nil, err
-	}
-	fares, _, err := decodeLines[Fare](path, content)
-	return fares, err
-}
+// ReadFares returns the fares in the log of a FareReader. With an error about damaged lines, it still returns all other fares.
+func ReadFares(path string) ([]Fare, error) { return statefile.ReadLog(path, (*Fare).checkFields) }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/statefile"
 	"voltra.dev/voltra/payment"
 )
 
@@ -24,7 +25,7 @@ var (
 // createReserveFile returns an endorsed file as ReserveFile.Open leaves it.
 func createReserveFile(t testing.TB, balance uint64) ReserveFile {
 	file := ReserveFile{Path: filepath.Join(t.TempDir(), "reserve"), Key: riderKey}
-	encoded, err := json.Marshal(reserveState{Format: reserveFileFormat, Network: fareNetwork, Reserve: riderReserve, Balance: balance, Deadline: fareDeadline})
+	encoded, err := statefile.EncodeObject(reserveState{Format: reserveFileFormat, Network: fareNetwork, Reserve: riderReserve, Balance: balance, Deadline: fareDeadline})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(file.Path, encoded, 0o600))
 	require.NoError(t, file.AddEndorsement(transportKey.SignEndorsement(fareNetwork, riderReserve, balance, fareDeadline)))
@@ -165,7 +166,7 @@ func TestFileOfAnotherKindIsRejectedAndStaysUnchanged(t *testing.T) {
 		return err
 	}
 	openJournal := func(path string) error {
-		_, _, err := openLineFile[journalRecord](path)
+		_, _, err := statefile.OpenLog(path, (*journalRecord).checkFields)
 		return err
 	}
 	for _, test := range []struct {

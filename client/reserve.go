@@ -14,6 +14,9 @@ import (
 // reservePaymentLifetime is short, because no void can refuse a payment of a reserve: its refusal waits for its last epoch.
 const reservePaymentLifetime = 2 * time.Second
 
+// forgottenOutcomeTimeout limits a query for an outcome that the validators can have forgotten. Config.Timeout can be that of a whole command.
+const forgottenOutcomeTimeout = DefaultTimeout
+
 // checkpointTimeMargin separates the time of a checkpoint from an expiry that it certainly precedes or follows.
 const checkpointTimeMargin = time.Minute
 
@@ -63,15 +66,20 @@ func (c *Client) readExistingAccount(ctx context.Context, address payment.Addres
 	return Account{}, fmt.Errorf("%w: no gateway proves account %s in a checkpoint from %d on: %w", ErrUnproven, address, minCheckpoint, ctx.Err())
 }
 
+// countAbsenceReports returns how many gateways include an honest one: all, or more than the faulty validators.
+func (c *Client) countAbsenceReports() int {
+	return min(len(c.config.Gateways), c.config.Network.state.Load().GetLatest().Parameters.FaultyCount+1)
+}
+
 // readAccountOrAbsence is readAccountAfter for a caller that acts on an absent account, which has no proof. An honest gateway must then
-// be among those that report it: they are all gateways, or more than the faulty validators.
+// be among those that report it.
 func (c *Client) readAccountOrAbsence(ctx context.Context, address payment.Address, minCheckpoint uint64) (Account, error) {
 	if account, err := c.readAccountAfter(ctx, address, minCheckpoint); err != nil || account.IsVerified {
 		return account, err
 	}
 	ctx, cancel := c.limitContext(ctx)
 	defer cancel()
-	requiredCount := min(len(c.config.Gateways), c.config.Network.state.Load().GetLatest().Parameters.FaultyCount+1)
+	requiredCount := c.countAbsenceReports()
 	reportCount, cause := 0, error(nil)
 	for answer := range queryWithFanout(ctx, c, requiredCount, func(gateway string) (Account, error) {
 		response, err := c.awaitAccountProof(ctx, gateway, address, minCheckpoint)
@@ -136,7 +144,7 @@ func (c *Client) ReleaseReserve(ctx context.Context, key *payment.Key, reserve p
 	})
 }
 
-// submitUntilPaid signs a lock or a release again if it has only missed its last epoch.
+// submitUntilPaid signs a release again if it has only missed its last epoch.
 func (c *Client) submitUntilPaid(ctx context.Context, sign func(lastEpoch uint64) payment.Signed) (payment.Signed, Result, error) {
 	for {
 		lastEpoch, err := c.ComputeLastEpoch(ctx, reservePaymentLifetime)

@@ -109,7 +109,12 @@ func (s *Signed) GetReserve() Reserve {
 // SignLock returns a payment that keeps the owner from releasing reserve before deadline. It becomes final only if the reserve
 // holds amount. k is the owner's key.
 func (k *Key) SignLock(network NetworkID, reserve Reserve, amount, deadline, lastEpoch uint64) Signed {
-	fields := Payment{Kind: KindLock, Payee: reserve.ComputeAddress(), Amount: amount, ExpiresAt: deadline, LastEpoch: lastEpoch}
+	return k.SignReferencedLock(network, reserve, amount, deadline, lastEpoch, Reference{})
+}
+
+// SignReferencedLock is SignLock with a reference, which makes it another payment than an equal lock of another device.
+func (k *Key) SignReferencedLock(network NetworkID, reserve Reserve, amount, deadline, lastEpoch uint64, reference Reference) Signed {
+	fields := Payment{Kind: KindLock, Payee: reserve.ComputeAddress(), Amount: amount, ExpiresAt: deadline, Reference: reference, LastEpoch: lastEpoch}
 	return k.signForReserve(network, fields, Credentials{Reserve: reserve})
 }
 

@@ -1,10 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -12,10 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"voltra.dev/voltra/client"
-	"voltra.dev/voltra/internal/atomicfile"
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/inputfile"
+	"voltra.dev/voltra/internal/statefile"
 	"voltra.dev/voltra/payment"
 )
 
@@ -28,11 +27,20 @@ const (
 
 // readDenyList returns the addresses in the file at path, which can be empty for none.
 func readDenyList(path string) (map[payment.Address]bool, error) {
-	denied := map[payment.Address]bool{}
 	if path == "" {
-		return denied, nil
+		return nil, nil
 	}
-	content, err := inputfile.ReadText(path, maxDenyListBytes)
+	content, err := inputfile.ReadFile(path, maxDenyListBytes)
+	if err != nil {
+		return nil, err
+	}
+	return parseDenyList(path, content)
+}
+
+// parseDenyList detects damage by the checksum of each address.
+func parseDenyList(path string, content []byte) (map[payment.Address]bool, error) {
+	denied := map[payment.Address]bool{}
+	content, err := inputfile.DecodeText(content)
 	for text := range strings.FieldsSeq(string(content)) {
 		address, err := payment.ParseAddress(text)
 		if err != nil {
@@ -148,27 +156,28 @@ func newReserveCaptureCommand() *cobra.Command {
 			if config.Key, err = client.LoadKey(keyPath); err != nil {
 				return err
 			}
-			denied, err := readDenyList(denyPath)
-			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if err := extendDenyList(denyPath, nil); err != nil { // A list that cannot be written must fail before any capture.
 				return err
 			}
 			var fares []client.Fare
+			var logError error
 			for _, path := range arguments {
 				logged, err := client.ReadFares(path)
-				if fares = append(fares, logged...); err != nil {
-					return err
-				}
+				fares, logError = append(fares, logged...), errors.Join(logError, err)
+			}
+			if logError != nil && len(fares) == 0 {
+				return logError
 			}
 			return flags.runSession(command, func(session clientSession) error {
 				captures, err := session.CaptureFares(session.ctx, config, fares)
 				if err != nil {
-					return err
+					return errors.Join(err, logError)
 				}
 				exitError := printCaptures(command, captures)
-				if err := writeDenyList(denyPath, denied, captures); err != nil {
-					return err
+				if logError != nil {
+					logError = fmt.Errorf("the results omit these files and lines: %w", logError)
 				}
-				return exitError
+				return cmp.Or(errors.Join(logError, extendDenyList(denyPath, captures)), exitError)
 			})
 		},
 	}
@@ -180,21 +189,28 @@ func newReserveCaptureCommand() *cobra.Command {
 	return requireFlags(command, "key", "journal")
 }
 
-func writeDenyList(path string, denied map[payment.Address]bool, captures []client.Capture) error {
+// extendDenyList keeps what other commands and the operator have added to the file meanwhile. path can be empty for none.
+func extendDenyList(path string, captures []client.Capture) error {
 	if path == "" {
 		return nil
 	}
-	for _, capture := range captures {
-		if capture.IsOwnerDishonest {
-			denied[capture.Reserve] = true
+	return statefile.Update(path, 0o644, maxDenyListBytes, func(content []byte) ([]byte, error) {
+		denied, err := parseDenyList(path, content)
+		if err != nil {
+			return nil, err
 		}
-	}
-	var lines []string
-	for address := range maps.Keys(denied) {
-		lines = append(lines, address.String()+"\n")
-	}
-	slices.Sort(lines)
-	return atomicfile.Replace(path, 0o644, []byte(strings.Join(lines, "")))
+		for _, capture := range captures {
+			if capture.IsOwnerDishonest {
+				denied[capture.Reserve] = true
+			}
+		}
+		var lines []string
+		for address := range denied {
+			lines = append(lines, address.String()+"\n")
+		}
+		slices.Sort(lines)
+		return []byte(strings.Join(lines, "")), nil
+	})
 }
 
 // printCaptures lists each voucher that is not captured, and the totals. It returns the exit code as an error.
@@ -220,7 +236,7 @@ func printCaptures(command *cobra.Command, captures []client.Capture) error {
 	switch {
 	case totals[client.CaptureUnknown].Count > 0:
 		return cli.ExitError{Code: cli.ExitUnknown}
-	case totals[client.CaptureLost].Count > 0 || slices.ContainsFunc(captures, func(capture client.Capture) bool { return capture.IsOwnerDishonest }):
+	case slices.ContainsFunc(captures, func(capture client.Capture) bool { return capture.Loss != "" || capture.IsOwnerDishonest }):
 		return cli.ExitError{Code: cli.ExitRefused}
 	}
 	return nil

@@ -111,6 +111,14 @@ func TestCaptureWithAnotherJournalReportsNoLoss(t *testing.T) {
 	denied, err := readDenyList(f.getPath("denied"))
 	require.NoError(f, err)
 	require.Empty(f, denied)
+
+	// A damaged line stops the capture of no other fare.
+	f.tapReader("rider.reserve", "bus", "3.00", nil)
+	content, err := os.ReadFile(f.getPath("bus"))
+	require.NoError(f, err)
+	require.NoError(f, os.WriteFile(f.getPath("bus"), []byte(strings.Replace(string(content), `"amount":"200"`, `"amount":"100"`, 1)), 0o600))
+	f.requireFailure(cli.ExitFailure, "line 1: its checksum", "reserve", "capture", f.getPath("bus"), "--key", f.getPath("shop.key"), "--journal", f.getPath("journal"))
+	f.requireShopBalance(500)
 }
 
 func (f *payerFixture) exportStatement(address string, flags ...string) {

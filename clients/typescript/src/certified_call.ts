@@ -58,12 +58,16 @@ export class CertifiedCall {
     });
   }
 
-  /** Is readAccount for a caller that acts on an absence, which has no proof. All gateways must report it, or more than the faulty validators. */
+  /** Returns how many gateways include an honest one: all, or more than the faulty validators. */
+  countAbsenceReports(): number {
+    return Math.min(this.context.ranking.gateways.length, Math.floor(this.context.network.validatorCount / 5) + 1);
+  }
+
+  /** Is readAccount for a caller that acts on an absence, which has no proof. An honest gateway must be among those that report it. */
   async readAccountOrAbsence(address: string, minCheckpoint: number): Promise<Account> {
     const account = await this.readAccount(address, minCheckpoint);
     if (account.isVerified) return account;
-    const { network, ranking: { gateways } } = this.context;
-    const requiredCount = Math.min(gateways.length, Math.floor(network.validatorCount / 5) + 1);
+    const requiredCount = this.countAbsenceReports();
     let reportCount = 0;
     return this.#createReader().queryGateways(async (gateway, signal) => {
       const { value } = await queryAccountAt(this.#createReader(), gateway, address, minCheckpoint, undefined, signal);
@@ -72,8 +76,12 @@ export class CertifiedCall {
     });
   }
 
+  async readLatestNumber(): Promise<number> {
+    return (await this.#repeatRead(() => this.#createReader().getHeader())).checkpoint.number;
+  }
+
   async computeLastEpoch(lifetimeSeconds: number): Promise<number> {
-    return computeLastEpoch((await this.#repeatRead(() => this.#createReader().getHeader())).checkpoint.number, lifetimeSeconds);
+    return computeLastEpoch(await this.readLatestNumber(), lifetimeSeconds);
   }
 
   /** Returns the submission of a payment of a reserve. */
@@ -81,7 +89,7 @@ export class CertifiedCall {
     return new Submission(this.context, signed, await computePaymentId(this.context.network.id, signed), signed, this.options);
   }
 
-  /** Signs a lock or a release again if it has only missed its last epoch. */
+  /** Signs a release again if it has only missed its last epoch. */
   async submitUntilPaid(signPayment: (lastEpoch: number) => Promise<SignedPayment>): Promise<Result & { payment: SignedPayment }> {
     for (;;) {
       const payment = await signPayment(await this.computeLastEpoch(RESERVE_PAYMENT_LIFETIME_SECONDS));

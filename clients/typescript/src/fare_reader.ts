@@ -38,14 +38,15 @@ function rejectUnless(isMet: boolean, cause: string): void {
   if (!isMet) throw new VoucherRejectedError(`the voucher is rejected: ${cause}`);
 }
 
-/** Returns the keys of the totals of a voucher's number, of its endorsement and of its reserve. A completion counts only for its own number. */
-function listTotalKeys({ owner, voucherKey, number, expiresAt, endorsement }: EndorsedVoucher, type: Fare["type"]): string[] {
-  const numberKey = `${owner} ${voucherKey} ${number} ${expiresAt}`;
-  return type === "completion" ? [`${numberKey} ${type}`] : [numberKey, endorsement.signature, `${owner} ${voucherKey}`];
+/** Returns the keys under which a reader counts a voucher. */
+function listKeys({ owner, voucherKey, number, expiresAt, signature, endorsement }: EndorsedVoucher, type: Fare["type"]) {
+  const reserveKey = `${owner} ${voucherKey}`;
+  return { numberKey: `${reserveKey} ${number} ${expiresAt} ${type === "completion"}`, holdKey: `hold ${signature}`, totalKeys: [endorsement.signature, reserveKey] };
 }
 
 export class FareReader {
   readonly #totals = new Map<string, bigint>();
+  readonly #numberKeys = new Set<string>();
 
   constructor(private readonly options: FareReaderOptions) {
     checkUint64(options.limit, 1n, "limit");
@@ -67,18 +68,28 @@ export class FareReader {
     if (type !== "completion") {
       rejectUnless(/[^0]/.test(reference) && voucher.reference === reference.toLowerCase(), `its reference is ${voucher.reference}, expected the non-zero ${reference} of this tap`);
       rejectUnless(voucher.expiresAt >= Date.now() / 1000 + captureMarginSeconds, `it leaves less than ${captureMarginSeconds} s for its capture`);
-      rejectUnless(!denied?.has(await computeReserveAddress(voucher)), "its reserve is denied");
     }
+    rejectUnless(voucher.expiresAt > Date.now() / 1000, "it has expired");
+    rejectUnless(!denied?.has(await computeReserveAddress(voucher)), "its reserve is denied");
     // No await follows, so concurrent taps count each other.
-    const [ofNumber, ofEndorsement, ofReserve] = listTotalKeys(voucher, type).map((key) => (this.#totals.get(key) ?? 0n) + amount);
-    rejectUnless(ofNumber === amount, `this reader has accepted number ${voucher.number} of the reserve before`);
+    const { numberKey, totalKeys } = listKeys(voucher, type);
+    const [ofEndorsement, ofReserve] = totalKeys.map((key) => (this.#totals.get(key) ?? 0n) + this.#computeExposure(voucher, type, amount));
+    rejectUnless(!this.#numberKeys.has(numberKey), `this reader has accepted number ${voucher.number} of the reserve before`);
     rejectUnless((ofEndorsement ?? 0n) <= voucher.endorsement.amount, `the fares at this reader would exceed the endorsed ${formatAmount(voucher.endorsement.amount)}`);
     rejectUnless((ofReserve ?? 0n) <= limit, `the fares of the reserve would exceed this reader's limit of ${formatAmount(limit)}`);
     this.#countFare(voucher, type, amount);
     return { type, amount: `${amount}`, voucher: text.trim(), ...(type === "completion" && { tap_id: createReference() }) };
   }
 
+  /** Returns what a fare adds to the totals. A hold in the same log has counted for its completion. */
+  #computeExposure(voucher: EndorsedVoucher, type: Fare["type"], amount: bigint): bigint {
+    const heldAmount = type === "completion" ? this.#totals.get(listKeys(voucher, type).holdKey) ?? 0n : 0n;
+    return amount > heldAmount ? amount - heldAmount : 0n;
+  }
+
   #countFare(voucher: EndorsedVoucher, type: Fare["type"], amount: bigint): void {
-    for (const key of listTotalKeys(voucher, type)) this.#totals.set(key, (this.#totals.get(key) ?? 0n) + amount);
+    const [{ numberKey, holdKey, totalKeys }, exposure] = [listKeys(voucher, type), this.#computeExposure(voucher, type, amount)];
+    for (const key of type === "hold" ? [...totalKeys, holdKey] : totalKeys) this.#totals.set(key, (this.#totals.get(key) ?? 0n) + exposure);
+    this.#numberKeys.add(numberKey);
   }
 }

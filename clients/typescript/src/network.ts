@@ -114,7 +114,7 @@ export class Network {
     return concatenateBytes(content, await computeHash(STATE_DOMAIN, chain.networkId, content));
   }
 
-  /** Continues from a result of encodeState of either SDK, unless a later configuration is known. It throws a RangeError. */
+  /** Continues from a result of encodeState of either SDK, unless a later configuration, or a later confirmation of the same one, is known. It throws a RangeError. */
   async restoreState(state: Uint8Array): Promise<void> {
     const reader = new Reader(new Uint8Array(state.subarray(0, -32)), "network state");
     const checksum = await computeHash(STATE_DOMAIN, this.chain.networkId, reader.encoded);
@@ -123,7 +123,8 @@ export class Network {
     const [confirmedMillis, nextHeaderNumber, loadedMillis, steps] = [reader.readInteger(), reader.readInteger(), reader.readInteger(), readSteps(reader, state.length)];
     reader.checkEnd();
     const chain = await this.#genesisChain.appendSteps(steps);
-    if (chain.latest.number >= this.configurationNumber) this.#anchor = { chain, confirmedMillis, nextHeaderNumber, loadedMillis };
+    const isConfirmedEarlier = chain.latest.number > 0 && chain.latest.number === this.configurationNumber && confirmedMillis < this.#anchor.confirmedMillis;
+    if (chain.latest.number >= this.configurationNumber && !isConfirmedEarlier) this.#anchor = { chain, confirmedMillis, nextHeaderNumber, loadedMillis };
   }
 
   /** @internal */

@@ -5,6 +5,7 @@ import { test } from "node:test";
 import * as voltra from "../dist/index.js";
 import { KEY_RECORD_TYPES, computeKeyRecord } from "../dist/key_records.js";
 import { computePaymentId, hasValidSignature } from "../dist/payment.js";
+import { formatObject } from "../dist/reserve/checksum.js";
 import { classifyRefusal } from "../dist/reserve/fares.js";
 import { DEADLINE_REGISTER, computeRegisterAddress, getVoucher, signCapture, signLock, signRelease } from "../dist/reserve/payments.js";
 import { createState, takeNumber } from "../dist/reserve/state.js";
@@ -61,7 +62,7 @@ test("a depot classifies refusals as the Go one does", () => {
 });
 
 test("a reserve signs each number once and no more than its balance, also concurrently and after a failed write", async (context) => {
-  const [client, storage] = [await createSilentClient(context), createStorage([JSON.stringify({ ...createState(network.id, reserve), balance: "400", deadline })])];
+  const [client, storage] = [await createSilentClient(context), createStorage([formatObject({ ...createState(network.id, reserve), balance: "400", deadline })])];
   let isDiskFull = false;
   const replaceLines = (lines) => (isDiskFull ? Promise.reject(new Error("the disk is full")) : storage.replaceLines(lines));
   let wallet = await client.openReserve({ key: owner, operator: operator.address, storage: { ...storage, replaceLines } });

@@ -1,12 +1,12 @@
 // Captures the fares of readers. client/depot.go and depot_losses.go do the same.
-import { type CertifiedCall, RESERVE_PAYMENT_LIFETIME_SECONDS } from "../certified_call.js";
+import { type CertifiedCall, RESERVE_PAYMENT_LIFETIME_SECONDS, runCertifiedCall } from "../certified_call.js";
 import { CheckpointReader } from "../checkpoint.js";
 import type { Fare } from "../fare_reader.js";
-import { type Key, type Payment, type SignedPayment, computePaymentId } from "../payment.js";
+import { type Key, type Payment, type Sale, type SignedPayment, computePaymentId } from "../payment.js";
 import { DEFAULT_TIMEOUT_MILLIS } from "../submission.js";
 import { parseUint64 } from "../values.js";
 import { type EndorsedVoucher, type Voucher, computeReserveAddress, hasValidSignatures, parseVoucher } from "../voucher.js";
-import { findProvenPayment } from "../wait_request.js";
+import { SaleReader, findProvenPayment } from "../wait_request.js";
 import type { WalletStorage } from "../wallet/storage.js";
 import { type CaptureState, type Tap, classifyRefusal, mergeTaps } from "./fares.js";
 import { CaptureJournal, type JournalRecord, formatNumberKey, formatVoucherKey } from "./journal.js";
@@ -15,6 +15,10 @@ import { computeRegisterAddress, getRegisterIndex, getVoucher, signCapture } fro
 /** Stays below the waiting payments that a gateway allows one client. */
 const MAX_CONCURRENT_CAPTURES = 128;
 export const CAPTURE_TIMEOUT_MILLIS = 600_000;
+/** Covers the last epoch of a capture. After it, a reserve without proofs no longer delays the other fares. */
+const EXPLANATION_TIMEOUT_MILLIS = 60_000;
+/** How far the device's clock can be ahead of the network. */
+const MAX_CLOCK_OFFSET_MILLIS = 3000;
 
 export interface DepotOptions {
   /** The operator's key. */
@@ -49,11 +53,16 @@ export async function captureFares(call: CertifiedCall, options: DepotOptions, f
     for (const item of dueItems) await depot.captureVoucher(item).catch((error) => void (item.capture.detail = `${error?.message ?? error}`));
   }));
   await depot.attributeNumbers(items);
-  return items.map(({ capture }) => capture);
+  // Another journal has captured the vouchers of these for cheaper fares.
+  const underpaidItems = items.filter(({ tap, capture }) => capture.status === "captured_earlier" && capture.amount < tap.amount && tap.type !== "hold");
+  const losses = underpaidItems.map(({ tap, capture }): Capture => ({ ...capture, status: "lost", loss: "second_exit", amount: tap.amount, paymentId: undefined }));
+  return [...items.map(({ capture }) => capture), ...losses];
 }
 
 class Depot {
   readonly #networkId: string;
+  /** Follows the signing of all fares. */
+  readonly #startMillis = Date.now();
   #lastEpoch: { value: Promise<number>; expiryMillis: number } | undefined;
 
   constructor(private readonly call: CertifiedCall, private readonly key: Key, private readonly journal: CaptureJournal) {
@@ -94,9 +103,11 @@ class Depot {
     let record = this.journal.getRecord(voucher);
     for (let isResumed = record?.status === "pending"; ; isResumed = false) {
       this.call.signal.throwIfAborted();
-      if (record && !isResumed && (await this.#explainRefusal(item, record.epoch ?? 0))) return;
+      if (record && !isResumed && (await this.#explainRefusal(item, record))) return;
       if (!record || !isResumed) {
-        record = { status: "pending", payment: await signCapture(this.#networkId, this.key, voucher, tap.amount, await this.#getLastEpoch()), type: tap.type, tap_id: tap.tapId };
+        // After a duplicate, the capture of another voucher has settled each request with that last epoch.
+        const lastEpoch = Math.max(await this.#getLastEpoch(), record?.status === "duplicate" ? record.payment.ranged!.lastEpoch + 1 : 0);
+        record = { status: "pending", payment: await signCapture(this.#networkId, this.key, voucher, tap.amount, lastEpoch), type: tap.type, tap_id: tap.tapId };
         await this.journal.appendRecord(record);
       }
       const submission = await this.call.createSubmission(record.payment);
@@ -109,10 +120,9 @@ class Depot {
       if (verdict.kind === "unknown" || verdict.value === "invalid_signature") return void (await submission.buildResult(verdict)); // It throws the cause.
       // A duplicate has moved no money: another voucher of the reserve has the same reference.
       record = { ...record, status: verdict.value.status as JournalRecord["status"], epoch: verdict.value.epoch };
-      await submission.buildResult(verdict).catch(() => {}); // The record has the refusal.
-      if (record.status === "final") await this.#setCaptured(capture, "captured", record.payment);
+      const result = await submission.buildResult(verdict).catch(() => undefined); // The record has the refusal.
+      if (record.status === "final") return this.#recordFinalCapture(item, record, isResumed || !result?.isRepeat);
       await this.journal.appendRecord(record);
-      if (record.status === "final") return;
     }
   }
 
@@ -130,8 +140,16 @@ class Depot {
     }
   }
 
+  /** Reports a payment as "captured" once. Another journal can have sent it before, and this one for a voucher that differs only in its amount. */
+  async #recordFinalCapture({ voucher, capture }: Item, record: JournalRecord, isOwn: boolean): Promise<void> {
+    const [isFirst, written] = [isOwn && !this.journal.getFinalCapture(voucher), this.journal.appendRecord(record)];
+    capture.status = "unattributed"; // attributeNumbers compares the vouchers.
+    await Promise.all([written, isFirst && this.#setCaptured(capture, "captured", record.payment)]);
+  }
+
   async #setCaptured(capture: Capture, status: Capture["status"], signed: SignedPayment): Promise<void> {
     Object.assign(capture, { status, amount: signed.amount, paymentId: await computePaymentId(this.#networkId, signed), detail: undefined });
+    delete capture.loss;
   }
 
   async #getLastEpoch(): Promise<number> {
@@ -144,31 +162,61 @@ class Depot {
   }
 
   /** Returns false if proven accounts allow another capture. */
-  async #explainRefusal(item: Item, minCheckpoint: number): Promise<boolean> {
+  async #explainRefusal(item: Item, record: JournalRecord): Promise<boolean> {
     const { voucher, tap, capture } = item;
-    const { balance, checkpoint } = await this.call.readExistingAccount(capture.reserve, minCheckpoint);
-    const register = await this.call.readAccountOrAbsence(await computeRegisterAddress(capture.reserve, getRegisterIndex(voucher.number)), checkpoint!.number);
     const getSeconds = (millis = 0) => Math.floor(millis / 1000);
-    Object.assign(capture, classifyRefusal(voucher, tap.amount, {
-      balance, balanceCutoffSeconds: getSeconds(checkpoint!.cutoffMillis), register: register.nextSequence, registerCutoffSeconds: getSeconds(register.checkpoint?.cutoffMillis), nowSeconds: getSeconds(Date.now()),
-    }));
-    if (capture.status === "unattributed" && !this.journal.getFinalCapture(voucher)) await this.#recoverCapture(item);
+    const registerCheckpoint = await runCertifiedCall(this.call.context, { timeoutMillis: EXPLANATION_TIMEOUT_MILLIS, signal: this.call.signal }, async (call) => {
+      for (let minCheckpoint = record.epoch ?? 0; ; ) {
+        const { balance, checkpoint, hasCurrentCheckpoint } = await call.readExistingAccount(capture.reserve, minCheckpoint);
+        const register = await call.readAccountOrAbsence(await computeRegisterAddress(capture.reserve, getRegisterIndex(voucher.number)), checkpoint!.number);
+        const state = classifyRefusal(voucher, tap.amount, {
+          balance, balanceCutoffSeconds: getSeconds(checkpoint!.cutoffMillis), register: register.nextSequence, registerCutoffSeconds: getSeconds(register.checkpoint?.cutoffMillis), nowSeconds: getSeconds(Date.now()),
+        });
+        // An older checkpoint can lack the deposit that the voucher was signed for, or its capture. A register only rises.
+        if (state.status !== "lost" || (hasCurrentCheckpoint && this.#startMillis - checkpoint!.cutoffMillis <= MAX_CLOCK_OFFSET_MILLIS)) {
+          Object.assign(capture, state);
+          return register.checkpoint?.number ?? 0;
+        }
+        minCheckpoint = checkpoint!.number + 1;
+      }
+    });
+    if (capture.status === "unattributed" && !this.journal.getFinalCapture(voucher)) await this.#recoverCapture(item, record, registerCheckpoint);
     return capture.status !== "unknown";
   }
 
-  /** Adds the voucher's final capture to the journal if a gateway proves one. Finding none proves nothing. */
-  async #recoverCapture({ voucher, tap, capture }: Item): Promise<void> {
+  #createReader(): CheckpointReader {
     const { context, signal } = this.call;
+    return new CheckpointReader(context.roots, context.ranking.gateways, DEFAULT_TIMEOUT_MILLIS, signal);
+  }
+
+  /** Adds the voucher's final capture to the journal if a gateway proves one. record is the latest capture of this journal, and the register forbids any after checkpoint. */
+  async #recoverCapture(item: Item, record: JournalRecord, checkpoint: number): Promise<void> {
+    const { voucher, tap, capture } = item;
     const sale = { payee: voucher.operator, amount: tap.amount, reference: voucher.reference, minAmount: 1n };
     const isSought = ({ payer, amount, expiresAt, ranged }: Payment) =>
       payer === capture.reserve && ranged?.kind === "capture" && ranged.nonce === voucher.number && expiresAt === voucher.expiresAt && amount <= voucher.amount;
-    const found = await new CheckpointReader(context.roots, context.ranking.gateways, DEFAULT_TIMEOUT_MILLIS, signal).queryGateways(async (gateway, querySignal) => {
-      const value = await findProvenPayment(context, sale, gateway, isSought, querySignal);
+    const found = await this.#createReader().queryGateways(async (gateway, querySignal) => {
+      const value = await findProvenPayment(this.call.context, sale, gateway, isSought, querySignal);
       if (!value) throw new Error("it lists no such capture");
       return { value, rank: Infinity };
     }).catch(() => undefined);
     const payment = found && (await signCapture(this.#networkId, this.key, voucher, found.payment.amount, found.payment.ranged!.lastEpoch));
-    if (payment && (await computePaymentId(this.#networkId, payment)) === found.paymentId) return this.journal.appendRecord({ status: "final", payment, type: tap.type, tap_id: tap.tapId });
-    capture.detail = "this journal has no final capture of its number, and no gateway proves one; use the journal that has it, or add an archive as a gateway";
+    if (payment && (await computePaymentId(this.#networkId, payment)) === found.paymentId) {
+      const isOwn = record.status === "pending" && (await computePaymentId(this.#networkId, record.payment)) === found.paymentId;
+      return this.#recordFinalCapture(item, { status: "final", payment, type: tap.type, tap_id: tap.tapId }, isOwn);
+    }
+    if (capture.loss !== "expired") capture.detail = "this journal has no final capture of its number, and no gateway proves one; use the journal that has it, or add an archive as a gateway";
+    else if (await this.#hasNoPayment(sale, checkpoint)) capture.status = "lost";
+    else capture.detail = "a later term has overwritten its register, and this journal has no final capture of it; it is lost unless another journal has one";
+  }
+
+  /** Reports whether an honest gateway has searched all checkpoints up to last, and lists no payment of sale. */
+  #hasNoPayment(sale: Sale, last: number): Promise<boolean> {
+    let missingCount = this.call.countAbsenceReports();
+    return this.#createReader().queryGateways(async (gateway, signal) => {
+      const query = { asksForProof: false, maxWaitMillis: 0, hasOtherAmounts: true, limit: 1, requiredEpochs: { first: 1, last } };
+      if ((await new SaleReader(this.call.context, sale).fetchPayments(gateway, query, signal)).length > 0 || --missingCount > 0) throw new Error("too few gateways report that the sale has no payment");
+      return { value: true, rank: Infinity };
+    }).catch(() => false);
   }
 }

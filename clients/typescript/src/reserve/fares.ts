@@ -7,6 +7,7 @@ export interface CaptureState {
   /**
    * Only "captured" and "captured_earlier" mean that money has moved. "open" is a hold without its completion, or the reverse. After "unknown", repeat the call.
    * "unattributed" cannot be captured, because its number is used, and nothing proves by which voucher.
+   * With the loss "expired", the ledger no longer shows whether the number was used, so the fare is lost unless another journal has its capture.
    */
   status: "captured" | "captured_earlier" | "open" | "lost" | "unattributed" | "unknown";
   loss?: "number_used" | "unfunded" | "expired" | "second_exit" | "invalid";
@@ -23,6 +24,11 @@ export interface Tap {
 
 const PRECEDENCE: Fare["type"][] = ["hold", "completion", "single"];
 
+/** Reports whether the capture of chosen settles tap. A hold only bounds its completion, and one that is captured in full has paid for any exit. */
+function isPaidBy({ type, amount, tapId }: Tap, chosen: Tap): boolean {
+  return type === "hold" || (amount <= chosen.amount && (chosen.type === "hold" || (type === chosen.type && (type === "single" || tapId === chosen.tapId))));
+}
+
 /** Returns the results for the distinct taps of one voucher. The first has the amount that counts: that of the journal, a single fare, the highest completion, or a hold. */
 export function mergeTaps(taps: readonly Tap[], journaled: Tap | undefined, capturesOpenHolds: boolean): (CaptureState & { tap: Tap })[] {
   const compareTaps = (a: Tap, b: Tap) => PRECEDENCE.indexOf(a.type) - PRECEDENCE.indexOf(b.type) || Number(a.amount - b.amount);
@@ -30,8 +36,7 @@ export function mergeTaps(taps: readonly Tap[], journaled: Tap | undefined, capt
   // A completion is due only with its hold, because an owner can show the voucher of a dearer single fare at an exit.
   const isDue = journaled || chosen.type === "single" || (chosen.type === "completion" && taps.some(({ type }) => type === "hold"));
   if (!isDue && !capturesOpenHolds) return [{ tap: chosen, status: "open" }];
-  // A hold that is captured in full has paid for any exit.
-  const secondExits = taps.filter(({ type, tapId }) => type === "completion" && chosen.type !== "hold" && (chosen.type === "single" || tapId !== chosen.tapId));
+  const secondExits = taps.filter((tap) => !isPaidBy(tap, chosen));
   return [{ tap: chosen, status: "unknown" }, ...secondExits.map((tap) => ({ tap, status: "lost", loss: "second_exit" }) as const)];
 }
 
@@ -49,7 +54,8 @@ export function classifyRefusal(voucher: Pick<Voucher, "number" | "expiresAt">, 
   const { balance, balanceCutoffSeconds, register, registerCutoffSeconds, nowSeconds } = evidence;
   // From the expiry on, an honest owner releases the balance and uses the register again.
   const precedesExpiry = (cutoffSeconds: number) => cutoffSeconds + CHECKPOINT_TIME_MARGIN_SECONDS < voucher.expiresAt;
-  if (!isCapturable(voucher, register)) return { status: "unattributed", isOwnerDishonest: getRegisterExpiry(register) !== voucher.expiresAt && precedesExpiry(registerCutoffSeconds) };
+  if (getRegisterExpiry(register) > voucher.expiresAt) return { status: "unattributed", ...(precedesExpiry(registerCutoffSeconds) ? { isOwnerDishonest: true } : { loss: "expired" }) };
+  if (!isCapturable(voucher, register)) return { status: "unattributed" };
   if (Math.max(nowSeconds, balanceCutoffSeconds) >= voucher.expiresAt) return { status: "lost", loss: "expired" };
   return balance < amount ? { status: "lost", loss: "unfunded", isOwnerDishonest: precedesExpiry(balanceCutoffSeconds) } : { status: "unknown" };
 }

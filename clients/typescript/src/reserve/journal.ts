@@ -3,6 +3,7 @@ import type { Fare } from "../fare_reader.js";
 import { type SignedPayment, formatPayment, parsePayment } from "../payment.js";
 import type { Voucher } from "../voucher.js";
 import type { WalletStorage } from "../wallet/storage.js";
+import { formatObject, parseObject } from "./checksum.js";
 import { getVoucher } from "./payments.js";
 
 /** The latest capture of a voucher, with the type and the tap_id of the fare whose amount it captures. */
@@ -27,8 +28,8 @@ export class CaptureJournal {
 
   constructor(private readonly storage: Pick<WalletStorage, "appendLines">, lines: readonly string[]) {
     for (const line of lines.filter((text) => text.trim())) {
-      const record = JSON.parse(line);
-      if (!record?.payment) throw new RangeError('a line lacks the field "payment", so the storage is no journal of captures');
+      const record = parseObject<JournalRecord>(line).value;
+      if (!record.payment) throw new RangeError('a line lacks the field "payment", so the storage is no journal of captures');
       this.#indexRecord({ ...record, payment: parsePayment(JSON.stringify(record.payment)) });
     }
   }
@@ -44,7 +45,7 @@ export class CaptureJournal {
 
   /** Resolves once record is durable. Records that arrive during a write share the next one, and none follows a failed one. */
   appendRecord(record: JournalRecord): Promise<void> {
-    if (this.#indexRecord(record) && this.#unwrittenLines.push(JSON.stringify({ ...record, payment: JSON.parse(formatPayment(record.payment)) })) === 1) {
+    if (this.#indexRecord(record) && this.#unwrittenLines.push(formatObject({ ...record, payment: JSON.parse(formatPayment(record.payment)) })) === 1) {
       this.#lastWrite = this.#lastWrite.then(() => this.storage.appendLines(this.#unwrittenLines.splice(0)));
     }
     return this.#lastWrite;

@@ -36,8 +36,8 @@ async function signForReserve(networkId: string, key: Key, reserve: Reserve, { k
 }
 
 /** Returns a payment that keeps the owner from releasing reserve before deadline. It becomes final only if the reserve holds amount. */
-export async function signLock(networkId: string, ownerKey: Key, reserve: Reserve, amount: bigint, deadline: number, lastEpoch: number): Promise<SignedPayment> {
-  return signForReserve(networkId, ownerKey, reserve, { kind: "lock", payee: await computeReserveAddress(reserve), amount, expiresAt: deadline, reference: ZERO_REFERENCE, lastEpoch, nonce: 0 });
+export async function signLock(networkId: string, ownerKey: Key, reserve: Reserve, amount: bigint, deadline: number, lastEpoch: number, reference = ZERO_REFERENCE): Promise<SignedPayment> {
+  return signForReserve(networkId, ownerKey, reserve, { kind: "lock", payee: await computeReserveAddress(reserve), amount, expiresAt: deadline, reference, lastEpoch, nonce: 0 });
 }
 
 /** Returns a payment of amount to the owner. It becomes final only if the time floor has reached deadline, and no lock has a later one. */

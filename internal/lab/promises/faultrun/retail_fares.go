@@ -112,19 +112,28 @@ func (s *retail) auditCaptures(reports [depotCount][]client.Capture, dishonestOw
 		number  uint16
 	}
 	counts, captured, isCounted := map[numberKey]int{}, map[payment.Address]uint64{}, map[payment.ID]bool{}
+	amounts, underpaid := map[numberKey]uint64{}, map[numberKey]bool{}
 	for _, capture := range slices.Concat(reports[:]...) {
 		key, isCaptured := numberKey{capture.Reserve, capture.Number}, capture.Status == client.CaptureFinal || capture.Status == client.CaptureEarlier
 		isDishonest := capture.Owner == dishonestOwner
 		switch isFare := fareAmount-capture.Amount < depotCount && (isDishonest || !capture.IsOwnerDishonest); {
 		case capture.Amount > reserveAmount && capture.Loss == client.LossUnfunded && isDishonest && capture.IsOwnerDishonest:
+		case capture.Amount == fareAmount && capture.Loss == client.LossSecondExit && !capture.IsOwnerDishonest:
+			underpaid[key] = true
 		case isFare && isCaptured && !isCounted[capture.PaymentID]:
 			isCounted[capture.PaymentID] = true
 			counts[key]++
+			amounts[key] = capture.Amount
 			captured[capture.Owner] += capture.Amount
 		case isFare && (isCaptured || capture.Status == client.CaptureUnattributed || capture.Loss == client.LossNumberUsed && isDishonest):
 			counts[key] += 0
 		case s.ctx.Err() == nil:
 			s.addViolation(promises.PromiseReserves, "a depot reports %+v", capture)
+		}
+	}
+	for key := range underpaid { // The first depot lists its fare if the second has captured the lower amount.
+		if amounts[key] != fareAmount-1 && s.ctx.Err() == nil {
+			s.addViolation(promises.PromiseReserves, "number %d of reserve %s is reported as a second exit, but %d is captured", key.number, key.reserve, amounts[key])
 		}
 	}
 	for key, count := range counts {

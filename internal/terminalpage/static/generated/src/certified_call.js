@@ -49,12 +49,14 @@ export class CertifiedCall {
             return account;
         });
     }
+    countAbsenceReports() {
+        return Math.min(this.context.ranking.gateways.length, Math.floor(this.context.network.validatorCount / 5) + 1);
+    }
     async readAccountOrAbsence(address, minCheckpoint) {
         const account = await this.readAccount(address, minCheckpoint);
         if (account.isVerified)
             return account;
-        const { network, ranking: { gateways } } = this.context;
-        const requiredCount = Math.min(gateways.length, Math.floor(network.validatorCount / 5) + 1);
+        const requiredCount = this.countAbsenceReports();
         let reportCount = 0;
         return this.#createReader().queryGateways(async (gateway, signal) => {
             const { value } = await queryAccountAt(this.#createReader(), gateway, address, minCheckpoint, undefined, signal);
@@ -63,8 +65,11 @@ export class CertifiedCall {
             throw new Error(`it reports that account ${address} does not exist, which ${requiredCount} gateways must`);
         });
     }
+    async readLatestNumber() {
+        return (await this.#repeatRead(() => this.#createReader().getHeader())).checkpoint.number;
+    }
     async computeLastEpoch(lifetimeSeconds) {
-        return computeLastEpoch((await this.#repeatRead(() => this.#createReader().getHeader())).checkpoint.number, lifetimeSeconds);
+        return computeLastEpoch(await this.readLatestNumber(), lifetimeSeconds);
     }
     async createSubmission(signed) {
         return new Submission(this.context, signed, await computePaymentId(this.context.network.id, signed), signed, this.options);

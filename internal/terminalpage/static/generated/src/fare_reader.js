@@ -9,13 +9,14 @@ function rejectUnless(isMet, cause) {
     if (!isMet)
         throw new VoucherRejectedError(`the voucher is rejected: ${cause}`);
 }
-function listTotalKeys({ owner, voucherKey, number, expiresAt, endorsement }, type) {
-    const numberKey = `${owner} ${voucherKey} ${number} ${expiresAt}`;
-    return type === "completion" ? [`${numberKey} ${type}`] : [numberKey, endorsement.signature, `${owner} ${voucherKey}`];
+function listKeys({ owner, voucherKey, number, expiresAt, signature, endorsement }, type) {
+    const reserveKey = `${owner} ${voucherKey}`;
+    return { numberKey: `${reserveKey} ${number} ${expiresAt} ${type === "completion"}`, holdKey: `hold ${signature}`, totalKeys: [endorsement.signature, reserveKey] };
 }
 export class FareReader {
     options;
     #totals = new Map();
+    #numberKeys = new Set();
     constructor(options) {
         this.options = options;
         checkUint64(options.limit, 1n, "limit");
@@ -32,17 +33,25 @@ export class FareReader {
         if (type !== "completion") {
             rejectUnless(/[^0]/.test(reference) && voucher.reference === reference.toLowerCase(), `its reference is ${voucher.reference}, expected the non-zero ${reference} of this tap`);
             rejectUnless(voucher.expiresAt >= Date.now() / 1000 + captureMarginSeconds, `it leaves less than ${captureMarginSeconds} s for its capture`);
-            rejectUnless(!denied?.has(await computeReserveAddress(voucher)), "its reserve is denied");
         }
-        const [ofNumber, ofEndorsement, ofReserve] = listTotalKeys(voucher, type).map((key) => (this.#totals.get(key) ?? 0n) + amount);
-        rejectUnless(ofNumber === amount, `this reader has accepted number ${voucher.number} of the reserve before`);
+        rejectUnless(voucher.expiresAt > Date.now() / 1000, "it has expired");
+        rejectUnless(!denied?.has(await computeReserveAddress(voucher)), "its reserve is denied");
+        const { numberKey, totalKeys } = listKeys(voucher, type);
+        const [ofEndorsement, ofReserve] = totalKeys.map((key) => (this.#totals.get(key) ?? 0n) + this.#computeExposure(voucher, type, amount));
+        rejectUnless(!this.#numberKeys.has(numberKey), `this reader has accepted number ${voucher.number} of the reserve before`);
         rejectUnless((ofEndorsement ?? 0n) <= voucher.endorsement.amount, `the fares at this reader would exceed the endorsed ${formatAmount(voucher.endorsement.amount)}`);
         rejectUnless((ofReserve ?? 0n) <= limit, `the fares of the reserve would exceed this reader's limit of ${formatAmount(limit)}`);
         this.#countFare(voucher, type, amount);
         return { type, amount: `${amount}`, voucher: text.trim(), ...(type === "completion" && { tap_id: createReference() }) };
     }
+    #computeExposure(voucher, type, amount) {
+        const heldAmount = type === "completion" ? this.#totals.get(listKeys(voucher, type).holdKey) ?? 0n : 0n;
+        return amount > heldAmount ? amount - heldAmount : 0n;
+    }
     #countFare(voucher, type, amount) {
-        for (const key of listTotalKeys(voucher, type))
-            this.#totals.set(key, (this.#totals.get(key) ?? 0n) + amount);
+        const [{ numberKey, holdKey, totalKeys }, exposure] = [listKeys(voucher, type), this.#computeExposure(voucher, type, amount)];
+        for (const key of type === "hold" ? [...totalKeys, holdKey] : totalKeys)
+            this.#totals.set(key, (this.#totals.get(key) ?? 0n) + exposure);
+        this.#numberKeys.add(numberKey);
     }
 }

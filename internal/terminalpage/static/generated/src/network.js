@@ -71,7 +71,8 @@ export class Network {
         const [confirmedMillis, nextHeaderNumber, loadedMillis, steps] = [reader.readInteger(), reader.readInteger(), reader.readInteger(), readSteps(reader, state.length)];
         reader.checkEnd();
         const chain = await this.#genesisChain.appendSteps(steps);
-        if (chain.latest.number >= this.configurationNumber)
+        const isConfirmedEarlier = chain.latest.number > 0 && chain.latest.number === this.configurationNumber && confirmedMillis < this.#anchor.confirmedMillis;
+        if (chain.latest.number >= this.configurationNumber && !isConfirmedEarlier)
             this.#anchor = { chain, confirmedMillis, nextHeaderNumber, loadedMillis };
     }
     acceptsAttestations() {

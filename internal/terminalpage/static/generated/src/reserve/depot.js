@@ -1,15 +1,17 @@
-import { RESERVE_PAYMENT_LIFETIME_SECONDS } from "../certified_call.js";
+import { RESERVE_PAYMENT_LIFETIME_SECONDS, runCertifiedCall } from "../certified_call.js";
 import { CheckpointReader } from "../checkpoint.js";
 import { computePaymentId } from "../payment.js";
 import { DEFAULT_TIMEOUT_MILLIS } from "../submission.js";
 import { parseUint64 } from "../values.js";
 import { computeReserveAddress, hasValidSignatures, parseVoucher } from "../voucher.js";
-import { findProvenPayment } from "../wait_request.js";
+import { SaleReader, findProvenPayment } from "../wait_request.js";
 import { classifyRefusal, mergeTaps } from "./fares.js";
 import { CaptureJournal, formatNumberKey, formatVoucherKey } from "./journal.js";
 import { computeRegisterAddress, getRegisterIndex, getVoucher, signCapture } from "./payments.js";
 const MAX_CONCURRENT_CAPTURES = 128;
 export const CAPTURE_TIMEOUT_MILLIS = 600_000;
+const EXPLANATION_TIMEOUT_MILLIS = 60_000;
+const MAX_CLOCK_OFFSET_MILLIS = 3000;
 export async function captureFares(call, options, fares) {
     const depot = new Depot(call, options.key, new CaptureJournal(options.journal, await options.journal.readLines()));
     const items = await depot.mergeFares(fares, options.capturesOpenHolds === true);
@@ -19,13 +21,16 @@ export async function captureFares(call, options, fares) {
             await depot.captureVoucher(item).catch((error) => void (item.capture.detail = `${error?.message ?? error}`));
     }));
     await depot.attributeNumbers(items);
-    return items.map(({ capture }) => capture);
+    const underpaidItems = items.filter(({ tap, capture }) => capture.status === "captured_earlier" && capture.amount < tap.amount && tap.type !== "hold");
+    const losses = underpaidItems.map(({ tap, capture }) => ({ ...capture, status: "lost", loss: "second_exit", amount: tap.amount, paymentId: undefined }));
+    return [...items.map(({ capture }) => capture), ...losses];
 }
 class Depot {
     call;
     key;
     journal;
     #networkId;
+    #startMillis = Date.now();
     #lastEpoch;
     constructor(call, key, journal) {
         this.call = call;
@@ -70,10 +75,11 @@ class Depot {
         let record = this.journal.getRecord(voucher);
         for (let isResumed = record?.status === "pending";; isResumed = false) {
             this.call.signal.throwIfAborted();
-            if (record && !isResumed && (await this.#explainRefusal(item, record.epoch ?? 0)))
+            if (record && !isResumed && (await this.#explainRefusal(item, record)))
                 return;
             if (!record || !isResumed) {
-                record = { status: "pending", payment: await signCapture(this.#networkId, this.key, voucher, tap.amount, await this.#getLastEpoch()), type: tap.type, tap_id: tap.tapId };
+                const lastEpoch = Math.max(await this.#getLastEpoch(), record?.status === "duplicate" ? record.payment.ranged.lastEpoch + 1 : 0);
+                record = { status: "pending", payment: await signCapture(this.#networkId, this.key, voucher, tap.amount, lastEpoch), type: tap.type, tap_id: tap.tapId };
                 await this.journal.appendRecord(record);
             }
             const submission = await this.call.createSubmission(record.payment);
@@ -86,12 +92,10 @@ class Depot {
             if (verdict.kind === "unknown" || verdict.value === "invalid_signature")
                 return void (await submission.buildResult(verdict));
             record = { ...record, status: verdict.value.status, epoch: verdict.value.epoch };
-            await submission.buildResult(verdict).catch(() => { });
+            const result = await submission.buildResult(verdict).catch(() => undefined);
             if (record.status === "final")
-                await this.#setCaptured(capture, "captured", record.payment);
+                return this.#recordFinalCapture(item, record, isResumed || !result?.isRepeat);
             await this.journal.appendRecord(record);
-            if (record.status === "final")
-                return;
         }
     }
     async attributeNumbers(items) {
@@ -109,8 +113,14 @@ class Depot {
                 capture.isOwnerDishonest = true;
         }
     }
+    async #recordFinalCapture({ voucher, capture }, record, isOwn) {
+        const [isFirst, written] = [isOwn && !this.journal.getFinalCapture(voucher), this.journal.appendRecord(record)];
+        capture.status = "unattributed";
+        await Promise.all([written, isFirst && this.#setCaptured(capture, "captured", record.payment)]);
+    }
     async #setCaptured(capture, status, signed) {
         Object.assign(capture, { status, amount: signed.amount, paymentId: await computePaymentId(this.#networkId, signed), detail: undefined });
+        delete capture.loss;
     }
     async #getLastEpoch() {
         if (!this.#lastEpoch || performance.now() >= this.#lastEpoch.expiryMillis) {
@@ -120,31 +130,60 @@ class Depot {
         }
         return this.#lastEpoch.value;
     }
-    async #explainRefusal(item, minCheckpoint) {
+    async #explainRefusal(item, record) {
         const { voucher, tap, capture } = item;
-        const { balance, checkpoint } = await this.call.readExistingAccount(capture.reserve, minCheckpoint);
-        const register = await this.call.readAccountOrAbsence(await computeRegisterAddress(capture.reserve, getRegisterIndex(voucher.number)), checkpoint.number);
         const getSeconds = (millis = 0) => Math.floor(millis / 1000);
-        Object.assign(capture, classifyRefusal(voucher, tap.amount, {
-            balance, balanceCutoffSeconds: getSeconds(checkpoint.cutoffMillis), register: register.nextSequence, registerCutoffSeconds: getSeconds(register.checkpoint?.cutoffMillis), nowSeconds: getSeconds(Date.now()),
-        }));
+        const registerCheckpoint = await runCertifiedCall(this.call.context, { timeoutMillis: EXPLANATION_TIMEOUT_MILLIS, signal: this.call.signal }, async (call) => {
+            for (let minCheckpoint = record.epoch ?? 0;;) {
+                const { balance, checkpoint, hasCurrentCheckpoint } = await call.readExistingAccount(capture.reserve, minCheckpoint);
+                const register = await call.readAccountOrAbsence(await computeRegisterAddress(capture.reserve, getRegisterIndex(voucher.number)), checkpoint.number);
+                const state = classifyRefusal(voucher, tap.amount, {
+                    balance, balanceCutoffSeconds: getSeconds(checkpoint.cutoffMillis), register: register.nextSequence, registerCutoffSeconds: getSeconds(register.checkpoint?.cutoffMillis), nowSeconds: getSeconds(Date.now()),
+                });
+                if (state.status !== "lost" || (hasCurrentCheckpoint && this.#startMillis - checkpoint.cutoffMillis <= MAX_CLOCK_OFFSET_MILLIS)) {
+                    Object.assign(capture, state);
+                    return register.checkpoint?.number ?? 0;
+                }
+                minCheckpoint = checkpoint.number + 1;
+            }
+        });
         if (capture.status === "unattributed" && !this.journal.getFinalCapture(voucher))
-            await this.#recoverCapture(item);
+            await this.#recoverCapture(item, record, registerCheckpoint);
         return capture.status !== "unknown";
     }
-    async #recoverCapture({ voucher, tap, capture }) {
+    #createReader() {
         const { context, signal } = this.call;
+        return new CheckpointReader(context.roots, context.ranking.gateways, DEFAULT_TIMEOUT_MILLIS, signal);
+    }
+    async #recoverCapture(item, record, checkpoint) {
+        const { voucher, tap, capture } = item;
         const sale = { payee: voucher.operator, amount: tap.amount, reference: voucher.reference, minAmount: 1n };
         const isSought = ({ payer, amount, expiresAt, ranged }) => payer === capture.reserve && ranged?.kind === "capture" && ranged.nonce === voucher.number && expiresAt === voucher.expiresAt && amount <= voucher.amount;
-        const found = await new CheckpointReader(context.roots, context.ranking.gateways, DEFAULT_TIMEOUT_MILLIS, signal).queryGateways(async (gateway, querySignal) => {
-            const value = await findProvenPayment(context, sale, gateway, isSought, querySignal);
+        const found = await this.#createReader().queryGateways(async (gateway, querySignal) => {
+            const value = await findProvenPayment(this.call.context, sale, gateway, isSought, querySignal);
             if (!value)
                 throw new Error("it lists no such capture");
             return { value, rank: Infinity };
         }).catch(() => undefined);
         const payment = found && (await signCapture(this.#networkId, this.key, voucher, found.payment.amount, found.payment.ranged.lastEpoch));
-        if (payment && (await computePaymentId(this.#networkId, payment)) === found.paymentId)
-            return this.journal.appendRecord({ status: "final", payment, type: tap.type, tap_id: tap.tapId });
-        capture.detail = "this journal has no final capture of its number, and no gateway proves one; use the journal that has it, or add an archive as a gateway";
+        if (payment && (await computePaymentId(this.#networkId, payment)) === found.paymentId) {
+            const isOwn = record.status === "pending" && (await computePaymentId(this.#networkId, record.payment)) === found.paymentId;
+            return this.#recordFinalCapture(item, { status: "final", payment, type: tap.type, tap_id: tap.tapId }, isOwn);
+        }
+        if (capture.loss !== "expired")
+            capture.detail = "this journal has no final capture of its number, and no gateway proves one; use the journal that has it, or add an archive as a gateway";
+        else if (await this.#hasNoPayment(sale, checkpoint))
+            capture.status = "lost";
+        else
+            capture.detail = "a later term has overwritten its register, and this journal has no final capture of it; it is lost unless another journal has one";
+    }
+    #hasNoPayment(sale, last) {
+        let missingCount = this.call.countAbsenceReports();
+        return this.#createReader().queryGateways(async (gateway, signal) => {
+            const query = { asksForProof: false, maxWaitMillis: 0, hasOtherAmounts: true, limit: 1, requiredEpochs: { first: 1, last } };
+            if ((await new SaleReader(this.call.context, sale).fetchPayments(gateway, query, signal)).length > 0 || --missingCount > 0)
+                throw new Error("too few gateways report that the sale has no payment");
+            return { value: true, rank: Infinity };
+        }).catch(() => false);
     }
 }

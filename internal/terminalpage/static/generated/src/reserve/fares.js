@@ -1,19 +1,24 @@
 import { CHECKPOINT_TIME_MARGIN_SECONDS, getRegisterExpiry, isCapturable } from "./payments.js";
 const PRECEDENCE = ["hold", "completion", "single"];
+function isPaidBy({ type, amount, tapId }, chosen) {
+    return type === "hold" || (amount <= chosen.amount && (chosen.type === "hold" || (type === chosen.type && (type === "single" || tapId === chosen.tapId))));
+}
 export function mergeTaps(taps, journaled, capturesOpenHolds) {
     const compareTaps = (a, b) => PRECEDENCE.indexOf(a.type) - PRECEDENCE.indexOf(b.type) || Number(a.amount - b.amount);
     const chosen = journaled ?? taps.reduce((best, tap) => (compareTaps(tap, best) > 0 ? tap : best));
     const isDue = journaled || chosen.type === "single" || (chosen.type === "completion" && taps.some(({ type }) => type === "hold"));
     if (!isDue && !capturesOpenHolds)
         return [{ tap: chosen, status: "open" }];
-    const secondExits = taps.filter(({ type, tapId }) => type === "completion" && chosen.type !== "hold" && (chosen.type === "single" || tapId !== chosen.tapId));
+    const secondExits = taps.filter((tap) => !isPaidBy(tap, chosen));
     return [{ tap: chosen, status: "unknown" }, ...secondExits.map((tap) => ({ tap, status: "lost", loss: "second_exit" }))];
 }
 export function classifyRefusal(voucher, amount, evidence) {
     const { balance, balanceCutoffSeconds, register, registerCutoffSeconds, nowSeconds } = evidence;
     const precedesExpiry = (cutoffSeconds) => cutoffSeconds + CHECKPOINT_TIME_MARGIN_SECONDS < voucher.expiresAt;
+    if (getRegisterExpiry(register) > voucher.expiresAt)
+        return { status: "unattributed", ...(precedesExpiry(registerCutoffSeconds) ? { isOwnerDishonest: true } : { loss: "expired" }) };
     if (!isCapturable(voucher, register))
-        return { status: "unattributed", isOwnerDishonest: getRegisterExpiry(register) !== voucher.expiresAt && precedesExpiry(registerCutoffSeconds) };
+        return { status: "unattributed" };
     if (Math.max(nowSeconds, balanceCutoffSeconds) >= voucher.expiresAt)
         return { status: "lost", loss: "expired" };
     return balance < amount ? { status: "lost", loss: "unfunded", isOwnerDishonest: precedesExpiry(balanceCutoffSeconds) } : { status: "unknown" };

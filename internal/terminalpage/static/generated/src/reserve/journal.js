@@ -1,4 +1,5 @@
 import { formatPayment, parsePayment } from "../payment.js";
+import { formatObject, parseObject } from "./checksum.js";
 import { getVoucher } from "./payments.js";
 export const formatNumberKey = ({ owner, operator, voucherKey, number, expiresAt }) => `${owner} ${operator} ${voucherKey} ${number} ${expiresAt}`;
 export const formatVoucherKey = (voucher) => `${formatNumberKey(voucher)} ${voucher.amount} ${voucher.reference}`;
@@ -11,8 +12,8 @@ export class CaptureJournal {
     constructor(storage, lines) {
         this.storage = storage;
         for (const line of lines.filter((text) => text.trim())) {
-            const record = JSON.parse(line);
-            if (!record?.payment)
+            const record = parseObject(line).value;
+            if (!record.payment)
                 throw new RangeError('a line lacks the field "payment", so the storage is no journal of captures');
             this.#indexRecord({ ...record, payment: parsePayment(JSON.stringify(record.payment)) });
         }
@@ -24,7 +25,7 @@ export class CaptureJournal {
         return this.#finalCaptures.get(formatNumberKey(voucher));
     }
     appendRecord(record) {
-        if (this.#indexRecord(record) && this.#unwrittenLines.push(JSON.stringify({ ...record, payment: JSON.parse(formatPayment(record.payment)) })) === 1) {
+        if (this.#indexRecord(record) && this.#unwrittenLines.push(formatObject({ ...record, payment: JSON.parse(formatPayment(record.payment)) })) === 1) {
             this.#lastWrite = this.#lastWrite.then(() => this.storage.appendLines(this.#unwrittenLines.splice(0)));
         }
         return this.#lastWrite;

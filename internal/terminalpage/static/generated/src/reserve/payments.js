@@ -21,8 +21,8 @@ async function signForReserve(networkId, key, reserve, { kind, lastEpoch, nonce,
     const payment = { ...fields, payer: await computeReserveAddress(reserve), sequence: 0n, ranged: { kind, lastEpoch, nonce, replaces: "" } };
     return { ...(await key.signForPayer(networkId, payment)), credentials };
 }
-export async function signLock(networkId, ownerKey, reserve, amount, deadline, lastEpoch) {
-    return signForReserve(networkId, ownerKey, reserve, { kind: "lock", payee: await computeReserveAddress(reserve), amount, expiresAt: deadline, reference: ZERO_REFERENCE, lastEpoch, nonce: 0 });
+export async function signLock(networkId, ownerKey, reserve, amount, deadline, lastEpoch, reference = ZERO_REFERENCE) {
+    return signForReserve(networkId, ownerKey, reserve, { kind: "lock", payee: await computeReserveAddress(reserve), amount, expiresAt: deadline, reference, lastEpoch, nonce: 0 });
 }
 export function signRelease(networkId, ownerKey, reserve, amount, deadline, expiresAt, lastEpoch) {
     const reference = encodeHex(encodeUint64(BigInt(deadline))).padEnd(ZERO_REFERENCE.length, "0");

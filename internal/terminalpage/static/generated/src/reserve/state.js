@@ -1,26 +1,39 @@
-import { createReference } from "../payment.js";
+import { parseEndorsement } from "../voucher.js";
 import { ReserveError } from "./account.js";
+import { parseObject } from "./checksum.js";
 import { CHECKPOINT_TIME_MARGIN_SECONDS, VOUCHERS_PER_REGISTER, VOUCHER_REGISTER_COUNT } from "./payments.js";
-const FORMAT = "voltra/reserve-file/1";
+const FORMAT = "voltra/reserve-file/2";
+const FIRST_FORMAT = "voltra/reserve-file/1";
 export function createState(networkId, { owner, operator, voucherKey }) {
     return {
         format: FORMAT, network_id: networkId, reserve: { owner, operator, voucher_key: voucherKey }, checkpoint: { number: 0, cutoff: new Date(0).toISOString() },
-        balance: "0", deadline: 0, unclaimed: true, deposit_reference: createReference(), vouchers: [], registers: [],
+        balance: "0", deadline: 0, vouchers: [], registers: [],
     };
 }
 export function parseState(lines, networkId, { owner, operator, voucherKey }) {
-    const state = JSON.parse(lines[0]);
-    if (lines.length !== 1 || state?.format !== FORMAT)
-        throw new RangeError(`the storage holds no reserve of the format ${FORMAT}`);
+    const { value: { unclaimed, deposit_reference: _, ...state }, hasChecksum } = parseObject(lines[0]);
+    if (lines.length !== 1 || state.format !== (hasChecksum ? FORMAT : FIRST_FORMAT))
+        throw new RangeError(`the storage is damaged, or holds no reserve of the format ${FORMAT}`);
     const { reserve } = state;
     if (state.network_id !== networkId || reserve.owner !== owner || reserve.operator !== operator || reserve.voucher_key !== voucherKey) {
         throw new RangeError(`the storage belongs to another reserve: that of ${reserve.owner} for ${reserve.operator}, with the voucher key ${reserve.voucher_key}, on the network ${state.network_id}`);
     }
-    return { ...state, vouchers: state.vouchers ?? [], registers: state.registers ?? [] };
+    return { ...state, ...(!hasChecksum && { format: FORMAT, unrecorded_lock: !unclaimed }), vouchers: state.vouchers ?? [], registers: state.registers ?? [] };
 }
-export function computeAvailable({ balance, vouchers }) {
-    const available = vouchers.reduce((rest, { amount }) => rest - BigInt(amount), BigInt(balance));
-    return available > 0n ? available : 0n;
+export const listUncaptured = ({ vouchers }) => vouchers.filter(({ captured }) => !captured);
+const computeSurplus = (state) => listUncaptured(state).reduce((rest, { amount }) => rest - BigInt(amount), BigInt(state.balance));
+const clampAtZero = (value) => (value > 0n ? value : 0n);
+export const computeAvailable = (state) => clampAtZero(computeSurplus(state));
+export const computeDeposit = (state, amount) => clampAtZero(amount - computeSurplus(state));
+export function findEndorsement({ endorsement, earlier_endorsements = [] }, deadline) {
+    return [endorsement, ...earlier_endorsements].find((text) => text && parseEndorsement(text).deadline === deadline);
+}
+export function replaceEndorsement(state, next) {
+    const expiries = new Set(state.vouchers.map(({ expires_at }) => expires_at));
+    if (next)
+        expiries.delete(parseEndorsement(next).deadline);
+    state.earlier_endorsements = [...expiries].flatMap((deadline) => findEndorsement(state, deadline) ?? []);
+    state.endorsement = next;
 }
 export function hasPassed({ checkpoint }, expiresAt) {
     return Math.floor(Date.parse(checkpoint.cutoff) / 1000) - CHECKPOINT_TIME_MARGIN_SECONDS > expiresAt;

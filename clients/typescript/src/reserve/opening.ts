@@ -1,0 +1,151 @@
+// One call of ReserveWallet.fundReserve. client/reserve_open.go does the same.
+import type { Account } from "../account.js";
+import { type CertifiedCall, RESERVE_PAYMENT_LIFETIME_SECONDS } from "../certified_call.js";
+import { POLL_INTERVAL_MILLIS } from "../checkpoint.js";
+import { DeclinedError, RefusedError, WalletDeclinedError } from "../errors.js";
+import { waitMillis } from "../http.js";
+import { type Key, createReference } from "../payment.js";
+import { computeLastEpoch } from "../ranged.js";
+import { DEFAULT_TIMEOUT_MILLIS } from "../submission.js";
+import { formatTime } from "../values.js";
+import type { Reserve } from "../voucher.js";
+import type { Wallet } from "../wallet/wallet.js";
+import { ReserveError } from "./account.js";
+import { type ReserveEvidence, applyEvidence, beginLock, endLock, listRegisters } from "./ownership.js";
+import { DEADLINE_REGISTER, computeRegisterAddress, signLock } from "./payments.js";
+import { type PendingLock, type ReserveState, computeDeposit } from "./state.js";
+
+const MAX_CONCURRENT_REGISTER_READS = 8;
+/** Sets the last epoch of a deposit. */
+const DEPOSIT_EPOCH_SECONDS = 60;
+/** Outlasts the last epoch of a deposit. Between an earlier expiry and that epoch, it could neither apply nor be refused. */
+const DEPOSIT_LIFETIME_SECONDS = 24 * 3600;
+/** Another lock can succeed after these declines. */
+const TRANSIENT_LOCK_CODES = ["expired", "insufficient_funds"];
+
+/** What an opening needs of its ReserveWallet. */
+export interface ReserveStore {
+  key: Key;
+  reserve: Reserve;
+  address: string;
+  getState(): ReserveState;
+  editState<T>(edit: (state: ReserveState) => T): Promise<T>;
+}
+
+/** A deposit or a lock that cannot apply after the checkpoint epoch. It has no status if the validators have forgotten the outcome. */
+interface EndedPayment {
+  reference?: string;
+  epoch?: number;
+  status?: "paid" | "refused";
+}
+
+const getNowSeconds = (): number => Math.floor(Date.now() / 1000);
+
+/** Reads the ledger, sends the one payment that is missing, and reads again, until a proof shows the amount and the deadline. */
+export class ReserveOpening {
+  /** It is true until a current checkpoint has shown that no later copy of the storage has a captured voucher. */
+  #checksUnusedNumbers: boolean;
+  /** The reads follow the outcome of a payment of this call, so they are current whatever the device's clock is. */
+  #hasOwnCheckpoint = false;
+
+  constructor(private readonly call: CertifiedCall, private readonly store: ReserveStore, private readonly wallet: Wallet, private readonly amount: bigint, private readonly deadline: number) {
+    this.#checksUnusedNumbers = store.getState().deadline > 0;
+  }
+
+  /** Records the ledger after previous, and sends at most one payment. It returns undefined once the reserve is open. */
+  async runStep(previous: EndedPayment): Promise<EndedPayment | undefined> {
+    const evidence = await this.#readEvidence(previous);
+    const hasOtherSigner = await this.store.editState((state) => {
+      if (state.deposit?.reference === previous.reference) delete state.deposit;
+      if (state.lock && state.lock.reference === previous.reference) endLock(state, previous.status, evidence);
+      return applyEvidence(state, evidence, getNowSeconds());
+    });
+    const [state, isCurrent] = [this.store.getState(), evidence.account.hasCurrentCheckpoint || this.#hasOwnCheckpoint];
+    if (state.lock) return this.#sendLock(state.lock, true);
+    this.#checksUnusedNumbers &&= !isCurrent;
+    if (hasOtherSigner && evidence.deadline > getNowSeconds()) {
+      throw new ReserveError("locked", `another storage, or a later copy of this one, signs the vouchers of the reserve until ${formatTime(evidence.deadline)}; use that one, or repeat this after that time`);
+    }
+    // A checkpoint will soon show that its deadline has passed.
+    if (hasOtherSigner && evidence.account.hasCurrentCheckpoint) return waitMillis(POLL_INTERVAL_MILLIS, this.call.signal).then(() => ({}));
+    if (!hasOtherSigner && computeDeposit(state, this.amount) > 0n) return this.#sendDeposit();
+    if (!hasOtherSigner && state.deadline < this.deadline) return this.#startLock(evidence.account, state.deadline);
+    if (hasOtherSigner || !isCurrent) throw new ReserveError("unproven", "no gateway proves the reserve in a recent checkpoint");
+    return undefined;
+  }
+
+  async #readEvidence(previous: EndedPayment): Promise<ReserveEvidence> {
+    const [{ call, store: { address } }, state, registers] = [this, this.store.getState(), new Map<number, bigint>()];
+    const [firstCheckpoint, indexes] = [Math.max(previous.epoch ?? 0, state.checkpoint.number), listRegisters(state, this.#checksUnusedNumbers).values()];
+    let minCheckpoint = firstCheckpoint;
+    await Promise.all(Array.from({ length: MAX_CONCURRENT_REGISTER_READS }, async () => {
+      for (const index of indexes) {
+        const { nextSequence, checkpoint } = await call.readAccount(await computeRegisterAddress(address, index), firstCheckpoint);
+        registers.set(index, nextSequence);
+        minCheckpoint = Math.max(minCheckpoint, checkpoint?.number ?? 0);
+      }
+    }));
+    // After a forgotten deposit, the absence of the account shows that it has not applied.
+    const accountRead = state.checkpoint.number > 0 || previous.status === "paid" ? "readExistingAccount" : previous.epoch ? "readAccountOrAbsence" : "readAccount";
+    const account = await call[accountRead](address, minCheckpoint);
+    if (account.nextSequence === 0n) return { registers, account, deadline: 0 };
+    // A reserve can be released without a lock.
+    const isLocked = state.deadline > 0 || (state.lock?.reference === previous.reference && previous.status === "paid");
+    const register = await call[isLocked ? "readExistingAccount" : "readAccountOrAbsence"](await computeRegisterAddress(address, DEADLINE_REGISTER), account.checkpoint!.number);
+    return { registers, account, deadline: Number(register.nextSequence) };
+  }
+
+  /** Continues the deposit of an earlier call, if the state has one. After its last epoch, only the balance matters. */
+  async #sendDeposit(): Promise<EndedPayment> {
+    const [latestNumber, newReference] = [await this.call.readLatestNumber(), createReference()];
+    const deposit = await this.store.editState((state) => {
+      const amount = computeDeposit(state, this.amount);
+      if (amount === 0n) return undefined;
+      return (state.deposit ??= {
+        amount: `${amount}`, target_balance: `${BigInt(state.balance) + amount}`, reference: newReference,
+        expires_at: getNowSeconds() + DEPOSIT_LIFETIME_SECONDS, last_epoch: computeLastEpoch(latestNumber, DEPOSIT_EPOCH_SECONDS),
+      });
+    });
+    if (!deposit) return {};
+    const { amount, reference, expires_at: expiresAt, last_epoch: lastEpoch } = deposit;
+    if (latestNumber >= lastEpoch) return { reference, epoch: lastEpoch };
+    try {
+      const { epoch } = await this.wallet.sendPayment({ payee: this.store.address, amount: BigInt(amount), reference, expiresAt, lastEpoch }, this.call.options);
+      this.#hasOwnCheckpoint ||= reference === newReference;
+      return { reference, epoch, status: "paid" };
+    } catch (error) {
+      const isUnsigned = error instanceof WalletDeclinedError && (reference === newReference || !["interrupted", "storage_failed"].includes(error.code));
+      if (!(error instanceof RefusedError) && !isUnsigned) throw error;
+      await this.store.editState((state) => void (state.deposit?.reference === reference && delete state.deposit));
+      if (reference === newReference) throw error;
+      return {}; // The failure of an earlier call is no result of this one.
+    }
+  }
+
+  /** Records and sends the next lock, unless a concurrent call has changed the state since account was read. */
+  async #startLock(account: Account, ownDeadline: number): Promise<EndedPayment> {
+    const lastEpoch = await this.call.computeLastEpoch(RESERVE_PAYMENT_LIFETIME_SECONDS);
+    const lock = await this.store.editState((state) => {
+      if (state.lock || state.deadline !== ownDeadline || state.checkpoint.number !== account.checkpoint?.number) return undefined;
+      return (state.lock = beginLock(state, this.deadline, lastEpoch, account, getNowSeconds()));
+    });
+    return lock ? this.#sendLock(lock, false) : {};
+  }
+
+  /** Throws for a refusal only if another lock would get it too. */
+  async #sendLock({ deadline, reference, last_epoch: lastEpoch }: PendingLock, isResumed: boolean): Promise<EndedPayment> {
+    const [{ call, store }, canBeForgotten] = [this, isResumed && this.store.getState().checkpoint.number >= lastEpoch];
+    const submission = await call.createSubmission(await signLock(call.context.network.id, store.key, store.reserve, 1n, deadline, lastEpoch, reference));
+    const verdict = await submission.awaitVerdict(canBeForgotten ? DEFAULT_TIMEOUT_MILLIS : Infinity);
+    try {
+      const { epoch } = await submission.buildResult(verdict);
+      this.#hasOwnCheckpoint ||= !isResumed;
+      return { reference, epoch, status: "paid" };
+    } catch (error) {
+      if (verdict.kind === "unknown" && canBeForgotten && !call.signal.aborted) return { reference, epoch: lastEpoch };
+      if (verdict.kind === "unknown" || verdict.value === "invalid_signature" || !(error instanceof RefusedError)) throw error;
+      if (!isResumed && error instanceof DeclinedError && !TRANSIENT_LOCK_CODES.includes(error.code)) throw error;
+      return { reference, epoch: verdict.value.epoch, status: "refused" };
+    }
+  }
+}

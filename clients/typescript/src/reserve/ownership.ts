@@ -1,0 +1,83 @@
+// The rules by which only one storage signs for a reserve. client/reserve_state.go does the same, and docs/formats/reserve.md#reserve-file has the argument.
+import type { Account } from "../account.js";
+import { createReference } from "../payment.js";
+import { CHECKPOINT_TIME_MARGIN_SECONDS, VOUCHERS_PER_REGISTER, VOUCHER_REGISTER_COUNT, getRegisterExpiry, getRegisterIndex, isCapturable } from "./payments.js";
+import { type PendingLock, type ReserveState, hasPassed, listUncaptured, replaceEndorsement } from "./state.js";
+
+/** How long the first lock of a storage excludes others. It bounds the wait after a contested claim. */
+const CLAIM_LIFETIME_SECONDS = 120;
+const CLOCK_TOLERANCE_SECONDS = 13;
+
+/**
+ * A reserve in the ledger. The registers of vouchers are read before the account, so its balance holds their captures.
+ * The deadline is read after it, so it reflects each lock that the next sequence counts.
+ */
+export interface ReserveEvidence {
+  registers: Map<number, bigint>;
+  account: Account;
+  deadline: number;
+}
+
+const getCutoffSeconds = ({ checkpoint }: Account): number => Math.floor((checkpoint?.cutoffMillis ?? 0) / 1000);
+
+/** Returns the indexes of the registers with uncaptured vouchers. includesUnused adds those in which a later copy of the storage would have continued. */
+export function listRegisters(state: ReserveState, includesUnused: boolean): number[] {
+  const unusedIndexes = [...state.registers, { expires_at: 0, used_count: 0 }]
+    .flatMap(({ expires_at, used_count }, index) => (index < VOUCHER_REGISTER_COUNT && (used_count < VOUCHERS_PER_REGISTER || hasPassed(state, expires_at)) ? [index] : []));
+  return [...new Set([...listUncaptured(state).map(({ number }) => getRegisterIndex(number)), ...(includesUnused ? unusedIndexes : [])])];
+}
+
+/** Returns the next lock toward deadline. Unless an own lock lasts until that one has ended, it is a short claim. */
+export function beginLock(state: ReserveState, deadline: number, lastEpoch: number, account: Account, nowSeconds: number): PendingLock {
+  const latestSeconds = Math.max(nowSeconds, getCutoffSeconds(account));
+  const claim = state.deadline < latestSeconds + CHECKPOINT_TIME_MARGIN_SECONDS;
+  return {
+    deadline: claim ? Math.min(deadline, latestSeconds + CLAIM_LIFETIME_SECONDS) : deadline, last_epoch: lastEpoch, claim,
+    reference: createReference(), // The locks of two storages must be different payments.
+    max_sequence: `${account.nextSequence + 1n + BigInt(claim ? 0 : listUncaptured(state).length)}`, balance: `${account.balance}`,
+  };
+}
+
+/** Removes the lock, whose outcome evidence reflects, and adopts its deadline unless another storage can own that. Without status, the outcome is forgotten. */
+export function endLock(state: ReserveState, status: "paid" | "refused" | undefined, { account, deadline }: ReserveEvidence): void {
+  const lock = state.lock!;
+  delete state.lock;
+  if (status === "refused" || deadline < lock.deadline) return;
+  // After a lower balance, one of the payments is no lock, such as a late release.
+  const isUncontested = account.nextSequence <= BigInt(lock.max_sequence) + (account.balance < BigInt(lock.balance) ? 1n : 0n);
+  const isOwn = lock.claim ? status === "paid" && isUncontested : status === "paid" || isUncontested;
+  if (isOwn || getCutoffSeconds(account) < state.deadline) state.deadline = Math.max(state.deadline, lock.deadline);
+}
+
+/** Updates the balance and the vouchers. It returns true, and stops the signing, if another storage can have unexpired vouchers. */
+export function applyEvidence(state: ReserveState, evidence: ReserveEvidence, nowSeconds: number): boolean {
+  const { registers, account: { checkpoint, balance } } = evidence;
+  if (!checkpoint) return false;
+  if (checkpoint.number >= state.checkpoint.number) [state.checkpoint, state.balance] = [{ number: checkpoint.number, cutoff: new Date(checkpoint.cutoffMillis).toISOString() }, `${balance}`];
+  if (state.deposit && BigInt(state.balance) >= BigInt(state.deposit.target_balance)) delete state.deposit;
+  state.vouchers = state.vouchers.filter(({ expires_at }) => !hasPassed(state, expires_at));
+  for (const record of state.vouchers) {
+    if (!isCapturable({ number: record.number, expiresAt: record.expires_at }, registers.get(getRegisterIndex(record.number)) ?? 0n)) record.captured = true;
+  }
+  // No other storage can have claimed the reserve.
+  if (state.unrecorded_lock && (state.deadline === 0 || state.deadline > nowSeconds)) state.deadline = Math.max(state.deadline, evidence.deadline);
+  delete state.unrecorded_lock;
+  if (state.lock || !(hasForeignLock(state, evidence, nowSeconds) || hasForeignCapture(state, evidence))) return false;
+  state.deadline = 0;
+  replaceEndorsement(state, undefined);
+  return true;
+}
+
+/** Ignores the claim of a storage that has lost against this one. */
+function hasForeignLock(state: ReserveState, { account, deadline }: ReserveEvidence, nowSeconds: number): boolean {
+  const isLostClaim = state.deadline > nowSeconds && deadline <= nowSeconds + CLAIM_LIFETIME_SECONDS + CLOCK_TOLERANCE_SECONDS;
+  return deadline > state.deadline && deadline >= getCutoffSeconds(account) && !isLostClaim;
+}
+
+/** Reports whether a register has an unexpired number that this storage has not signed. */
+function hasForeignCapture(state: ReserveState, { registers, account }: ReserveEvidence): boolean {
+  return [...registers].some(([index, value]) => {
+    const [{ expires_at = 0, used_count = 0 }, expiry] = [state.registers[index] ?? {}, getRegisterExpiry(value)];
+    return expiry > getCutoffSeconds(account) && (expiry > expires_at || (expiry === expires_at && BigInt.asUintN(VOUCHERS_PER_REGISTER, value) >> BigInt(used_count) !== 0n));
+  });
+}

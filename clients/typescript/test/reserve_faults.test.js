@@ -1,0 +1,147 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import * as voltra from "../dist/index.js";
+import { network } from "./fixture.js";
+import { createStorage } from "./memory_storage.js";
+import { createRequest, getNowSeconds, operator, owner, reserve, startLedger, takeFare } from "./reserve_ledger.js";
+
+const HOUR_SECONDS = 3600;
+
+test("of two concurrent storages, at most one gets the reserve", async (context) => {
+  const ledger = await startLedger(context);
+  const [first, second] = [await ledger.openStorage(), await ledger.openStorage()];
+  ledger.beforeLock = () => ledger.fundReserve(second, 2000n, HOUR_SECONDS);
+  await assert.rejects(ledger.fundReserve(first, 2000n, HOUR_SECONDS), { code: "locked" });
+  await takeFare(second, 1n);
+  await assert.rejects(takeFare(first, 1n), { code: "not_endorsed" });
+});
+
+test("an old storage signs nothing beside a new one", async (context) => {
+  const ledger = await startLedger(context);
+  const [older, newer] = [await ledger.openStorage(), await ledger.openStorage()];
+  await ledger.fundReserve(older, 2000n, 60);
+  ledger.passSeconds(61);
+  await ledger.fundReserve(newer, 2000n, HOUR_SECONDS);
+  await assert.rejects(ledger.fundReserve(older, 2000n, HOUR_SECONDS), { code: "locked" });
+  ledger.passSeconds(HOUR_SECONDS + 1);
+  await ledger.fundReserve(older, 2000n, HOUR_SECONDS);
+});
+
+test("a restored or damaged storage signs no number again", async (context) => {
+  const [ledger, storage] = [await startLedger(context), createStorage()];
+  const original = await ledger.openStorage(storage);
+  await ledger.fundReserve(original, 2000n, HOUR_SECONDS);
+  const restored = await ledger.openStorage(createStorage([...storage.lines]));
+  assert.equal(await ledger.captureFares([await takeFare(original, 200n)]), "captured 200");
+  await assert.rejects(ledger.fundReserve(restored, 2000n, HOUR_SECONDS), { code: "locked" });
+  await assert.rejects(takeFare(restored, 1n), { code: "not_endorsed" });
+  await assert.rejects(ledger.openStorage(createStorage([storage.lines[0].replace('"used_count":1', '"used_count":0')])), /damaged/);
+});
+
+test("a storage of the first format continues", async (context) => {
+  const [ledger, storage] = [await startLedger(context), createStorage()];
+  const original = await ledger.openStorage(storage);
+  await ledger.fundReserve(original, 2000n, HOUR_SECONDS);
+  await takeFare(original, 200n);
+  const { network_id, reserve: terms, checkpoint, balance, deadline, endorsement, vouchers, registers } = JSON.parse(storage.lines[0]);
+  await ledger.fundReserve(original, 1800n, 2 * HOUR_SECONDS); // The first format has lost the answer to this lock.
+  const line = JSON.stringify({ format: "voltra/reserve-file/1", network_id, reserve: terms, checkpoint, balance, deadline, endorsement, deposit_reference: voltra.createReference(), vouchers, registers });
+  const migrated = await ledger.openStorage(createStorage([line]));
+  assert.equal(voltra.parseVoucher((await takeFare(migrated, 300n)).voucher).number, 1);
+  assert.equal((await ledger.fundReserve(migrated, 2000n, HOUR_SECONDS)).available, 2000n);
+  assert.equal(ledger.balance, 2500n);
+});
+
+test("a repeated request gets its voucher after a top-up and a capture", async (context) => {
+  const ledger = await startLedger(context);
+  const [wallet, request] = [await ledger.openStorage(), createRequest(200n)];
+  await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS);
+  const voucher = await wallet.signVoucher(request);
+  for (const hourCount of [2, 3]) {
+    await ledger.fundReserve(wallet, 2000n, hourCount * HOUR_SECONDS);
+    assert.equal(await wallet.signVoucher(request), voucher);
+    await ledger.captureFares([{ type: "single", amount: "200", voucher }]);
+  }
+});
+
+test("the amount is available after a late release, and after a voucher that has just expired", async (context) => {
+  const ledger = await startLedger(context);
+  const wallet = await ledger.openStorage();
+  await ledger.fundReserve(wallet, 1500n, 60);
+  await takeFare(wallet, 700n);
+  ledger.passSeconds(61);
+  ledger.beforeLock = () => void ([ledger.balance, ledger.sequence] = [ledger.balance - 2500n, ledger.sequence + 1n]);
+  assert.equal((await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS)).available, 2000n);
+  assert.equal(ledger.balance, 2700n);
+});
+
+test("a cancelled deposit blocks no later one", async (context) => {
+  const ledger = await startLedger(context);
+  let cancelledReference;
+  const payer = {
+    async sendPayment(request) {
+      if (request.reference === cancelledReference) throw new voltra.RefusedError("", "cancelled");
+      if (cancelledReference) return ledger.wallet.sendPayment(request);
+      cancelledReference = request.reference;
+      throw new voltra.OutcomeUnknownError("", "no gateway answered");
+    },
+  };
+  const wallet = await ledger.openStorage();
+  await assert.rejects(ledger.fundReserve(wallet, 2000n, HOUR_SECONDS, payer), voltra.OutcomeUnknownError);
+  assert.equal((await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS, payer)).available, 2000n);
+});
+
+test("old proofs deny no rider", async (context) => {
+  const [ledger, journal] = [await startLedger(context), createStorage()];
+  const wallet = await ledger.openStorage();
+  await ledger.fundReserve(wallet, 200n, HOUR_SECONDS);
+  await ledger.captureFares([await takeFare(wallet, 200n)], journal);
+  const replay = await ledger.proveState();
+  ledger.passSeconds(60);
+  await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS);
+  ledger.replay = replay;
+  assert.equal(await ledger.captureFares([await takeFare(wallet, 200n)], journal, 2000), "unknown 200");
+});
+
+test("a payment counts as captured once, and a dearer fare of its voucher is listed", async (context) => {
+  const [ledger, journal] = [await startLedger(context), createStorage()];
+  const wallet = await ledger.openStorage();
+  await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS);
+  const single = await takeFare(wallet, 500n);
+  const exit = { ...single, type: "completion", amount: "10", tap_id: voltra.createReference() };
+  assert.equal(await ledger.captureFares([exit], journal), "captured 10");
+  ledger.passSeconds(1);
+  assert.equal(await ledger.captureFares([exit]), "captured_earlier 10");
+  assert.equal(await ledger.captureFares([single], journal), "captured_earlier 10; lost second_exit 500");
+  await assert.rejects(ledger.captureFares([exit], createStorage(journal.lines.map((line) => line.replace('"completion"', '"hold"')))), /damaged/);
+});
+
+test("an expired fare is reported after its register is reused", async (context) => {
+  const ledger = await startLedger(context);
+  const wallet = await ledger.openStorage();
+  await ledger.fundReserve(wallet, 2000n, 60);
+  const late = await takeFare(wallet, 200n);
+  ledger.passSeconds(180);
+  await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS);
+  await ledger.captureFares([await takeFare(wallet, 300n)]);
+  assert.equal(await ledger.captureFares([late]), "unattributed expired 200");
+  ledger.saleResponse = { payments: [], indexed_epochs: { first: 1, last: 7 } };
+  assert.equal(await ledger.captureFares([late]), "lost expired 200");
+});
+
+test("completions count toward the limits of a reader", async () => {
+  const acceptFares = async (options, endorsedAmount, types) => {
+    const [reader, results] = [new voltra.FareReader({ networkId: network.id, operator: operator.address, ...options }), []];
+    const endorsement = await voltra.signEndorsement(network.id, operator, reserve, endorsedAmount, getNowSeconds() + 720 * HOUR_SECONDS);
+    for (const number of [0, 1, 2]) {
+      const request = createRequest(500n);
+      const voucher = await voltra.signVoucher(network.id, owner, endorsement, { ...request, number });
+      for (const type of types) results.push(await reader.acceptVoucher(voucher, request, type).then(() => true, () => false));
+    }
+    return results.join(" ");
+  };
+  assert.equal(await acceptFares({ limit: 1000n }, 5000n, ["completion"]), "true true false");
+  assert.equal(await acceptFares({ limit: 5000n }, 500n, ["completion"]), "true false false");
+  assert.equal(await acceptFares({ limit: 1000n }, 5000n, ["hold", "completion"]), "true true true true false false");
+  assert.equal(await acceptFares({ limit: 5000n, denied: new Set([await voltra.computeReserveAddress(reserve)]) }, 5000n, ["completion"]), "false false false");
+});

@@ -1,0 +1,73 @@
+// A gateway that applies the payments of one reserve at once, and proves the result in checkpoint 7.
+import { json } from "node:stream/consumers";
+import * as voltra from "../dist/index.js";
+import { DEADLINE_REGISTER, computeRegisterAddress, getRegisterIndex, isCapturable } from "../dist/reserve/payments.js";
+import { attestOutcome, network, proveAccounts, startGateways } from "./fixture.js";
+import { createStorage } from "./memory_storage.js";
+
+export const [owner, operator] = await Promise.all([1, 2].map(voltra.Key.deriveTestWallet));
+export const reserve = { owner: owner.address, operator: operator.address, voucherKey: owner.address };
+const address = await voltra.computeReserveAddress(reserve);
+
+export const getNowSeconds = () => Math.floor(Date.now() / 1000);
+export const createRequest = (amount) => ({ payee: operator.address, amount, reference: voltra.createReference() });
+
+/** beforeLock runs once before the next lock, and saleResponse answers each search for a capture. */
+export async function startLedger(context) {
+  const ledger = { balance: 0n, sequence: 0n, registers: new Map(), finalTimes: new Map(), depositCount: 0, saleResponse: { payments: [] } };
+  const applyPayment = ({ amount, expiresAt, ranged: { kind, nonce } }) => {
+    const index = kind === "lock" ? DEADLINE_REGISTER : getRegisterIndex(nonce);
+    const [value, expiry] = [ledger.registers.get(index) ?? 0n, BigInt(expiresAt)];
+    if (amount > ledger.balance || expiresAt <= getNowSeconds() || (kind === "capture" && !isCapturable({ number: nonce, expiresAt }, value))) return false;
+    ledger.registers.set(index, kind === "lock" ? (value > expiry ? value : expiry) : (value >> 32n === expiry ? value : expiry << 32n) | (1n << BigInt(nonce % 32)));
+    [ledger.balance, ledger.sequence] = [ledger.balance - (kind === "capture" ? amount : 0n), ledger.sequence + 1n];
+    return true;
+  };
+  ledger.proveState = async () => {
+    const registers = await Promise.all([...ledger.registers].map(async ([index, value]) => [await computeRegisterAddress(address, index), 0n, value]));
+    return proveAccounts(ledger.depositCount > 0 ? [[address, ledger.balance, ledger.sequence], ...registers] : []);
+  };
+  const serveProofs = new Map();
+  const gateways = await startGateways(context, [async (url, request) => {
+    if (url.pathname.includes("/sales/")) return ledger.saleResponse;
+    if (url.pathname.endsWith("/status")) return { network_id: network.id };
+    if (request.method === "GET") {
+      if (Number(url.searchParams.get("min_checkpoint")) > 7) return [404, { code: "checkpoint_not_found" }];
+      const key = `${ledger.balance} ${ledger.sequence} ${Date.now()}`;
+      if (!serveProofs.has(key)) serveProofs.set(key, ledger.proveState());
+      return (ledger.replay ?? (await serveProofs.get(key)))(url);
+    }
+    const signed = voltra.parsePayment(JSON.stringify(await json(request)));
+    const id = await voltra.computePaymentId(network.id, signed);
+    if (signed.ranged.kind === "lock") await [ledger.beforeLock, (ledger.beforeLock = undefined)][0]?.();
+    if (!ledger.finalTimes.has(id) && !ledger.replay && applyPayment(signed)) ledger.finalTimes.set(id, Date.now());
+    const [status, body] = attestOutcome(id, ledger.finalTimes.has(id) ? "final" : "refused", [...Array(10).keys()]);
+    return [status, { ...body, age_ms: Date.now() - (ledger.finalTimes.get(id) ?? Date.now()) }];
+  }]);
+  context.mock.timers.enable({ apis: ["Date"], now: Date.now() }); // A header then changes only with the state or with passSeconds.
+  const client = new voltra.Client({ network, gateways });
+  const wallet = {
+    async sendPayment({ amount, reference }) {
+      if (!ledger.finalTimes.has(reference)) [ledger.balance, ledger.depositCount] = [ledger.balance + amount, ledger.depositCount + 1];
+      ledger.finalTimes.set(reference, Date.now());
+      return { epoch: 7, isRepeat: false, payment: { amount } };
+    },
+  };
+  return Object.assign(ledger, {
+    wallet,
+    passSeconds: (seconds) => context.mock.timers.tick(1000 * seconds),
+    openStorage: (storage = createStorage()) => client.openReserve({ key: owner, operator: operator.address, storage }),
+    /** Funds and endorses the reserve. */
+    async fundReserve(reserveWallet, amount, lifetimeSeconds, payer = wallet) {
+      const status = await reserveWallet.fundReserve(payer, amount, getNowSeconds() + lifetimeSeconds);
+      await reserveWallet.addEndorsement(await client.endorseReserve(operator, reserve));
+      return status;
+    },
+    async captureFares(fares, journal = createStorage(), timeoutMillis = 60_000) {
+      const captures = await client.captureFares(fares, { key: operator, journal, capturesOpenHolds: true, timeoutMillis });
+      return captures.map(({ status, loss, amount, isOwnerDishonest }) => [status, loss, amount, isOwnerDishonest && "dishonest"].filter(Boolean).join(" ")).join("; ");
+    },
+  });
+}
+
+export const takeFare = async (reserveWallet, amount) => ({ type: "single", amount: `${amount}`, voucher: await reserveWallet.signVoucher(createRequest(amount)) });

@@ -1,0 +1,138 @@
+import { RESERVE_PAYMENT_LIFETIME_SECONDS } from "../certified_call.js";
+import { POLL_INTERVAL_MILLIS } from "../checkpoint.js";
+import { DeclinedError, RefusedError, WalletDeclinedError } from "../errors.js";
+import { waitMillis } from "../http.js";
+import { createReference } from "../payment.js";
+import { computeLastEpoch } from "../ranged.js";
+import { DEFAULT_TIMEOUT_MILLIS } from "../submission.js";
+import { formatTime } from "../values.js";
+import { ReserveError } from "./account.js";
+import { applyEvidence, beginLock, endLock, listRegisters } from "./ownership.js";
+import { DEADLINE_REGISTER, computeRegisterAddress, signLock } from "./payments.js";
+import { computeDeposit } from "./state.js";
+const MAX_CONCURRENT_REGISTER_READS = 8;
+const DEPOSIT_EPOCH_SECONDS = 60;
+const DEPOSIT_LIFETIME_SECONDS = 24 * 3600;
+const TRANSIENT_LOCK_CODES = ["expired", "insufficient_funds"];
+const getNowSeconds = () => Math.floor(Date.now() / 1000);
+export class ReserveOpening {
+    call;
+    store;
+    wallet;
+    amount;
+    deadline;
+    #checksUnusedNumbers;
+    #hasOwnCheckpoint = false;
+    constructor(call, store, wallet, amount, deadline) {
+        this.call = call;
+        this.store = store;
+        this.wallet = wallet;
+        this.amount = amount;
+        this.deadline = deadline;
+        this.#checksUnusedNumbers = store.getState().deadline > 0;
+    }
+    async runStep(previous) {
+        const evidence = await this.#readEvidence(previous);
+        const hasOtherSigner = await this.store.editState((state) => {
+            if (state.deposit?.reference === previous.reference)
+                delete state.deposit;
+            if (state.lock && state.lock.reference === previous.reference)
+                endLock(state, previous.status, evidence);
+            return applyEvidence(state, evidence, getNowSeconds());
+        });
+        const [state, isCurrent] = [this.store.getState(), evidence.account.hasCurrentCheckpoint || this.#hasOwnCheckpoint];
+        if (state.lock)
+            return this.#sendLock(state.lock, true);
+        this.#checksUnusedNumbers &&= !isCurrent;
+        if (hasOtherSigner && evidence.deadline > getNowSeconds()) {
+            throw new ReserveError("locked", `another storage, or a later copy of this one, signs the vouchers of the reserve until ${formatTime(evidence.deadline)}; use that one, or repeat this after that time`);
+        }
+        if (hasOtherSigner && evidence.account.hasCurrentCheckpoint)
+            return waitMillis(POLL_INTERVAL_MILLIS, this.call.signal).then(() => ({}));
+        if (!hasOtherSigner && computeDeposit(state, this.amount) > 0n)
+            return this.#sendDeposit();
+        if (!hasOtherSigner && state.deadline < this.deadline)
+            return this.#startLock(evidence.account, state.deadline);
+        if (hasOtherSigner || !isCurrent)
+            throw new ReserveError("unproven", "no gateway proves the reserve in a recent checkpoint");
+        return undefined;
+    }
+    async #readEvidence(previous) {
+        const [{ call, store: { address } }, state, registers] = [this, this.store.getState(), new Map()];
+        const [firstCheckpoint, indexes] = [Math.max(previous.epoch ?? 0, state.checkpoint.number), listRegisters(state, this.#checksUnusedNumbers).values()];
+        let minCheckpoint = firstCheckpoint;
+        await Promise.all(Array.from({ length: MAX_CONCURRENT_REGISTER_READS }, async () => {
+            for (const index of indexes) {
+                const { nextSequence, checkpoint } = await call.readAccount(await computeRegisterAddress(address, index), firstCheckpoint);
+                registers.set(index, nextSequence);
+                minCheckpoint = Math.max(minCheckpoint, checkpoint?.number ?? 0);
+            }
+        }));
+        const accountRead = state.checkpoint.number > 0 || previous.status === "paid" ? "readExistingAccount" : previous.epoch ? "readAccountOrAbsence" : "readAccount";
+        const account = await call[accountRead](address, minCheckpoint);
+        if (account.nextSequence === 0n)
+            return { registers, account, deadline: 0 };
+        const isLocked = state.deadline > 0 || (state.lock?.reference === previous.reference && previous.status === "paid");
+        const register = await call[isLocked ? "readExistingAccount" : "readAccountOrAbsence"](await computeRegisterAddress(address, DEADLINE_REGISTER), account.checkpoint.number);
+        return { registers, account, deadline: Number(register.nextSequence) };
+    }
+    async #sendDeposit() {
+        const [latestNumber, newReference] = [await this.call.readLatestNumber(), createReference()];
+        const deposit = await this.store.editState((state) => {
+            const amount = computeDeposit(state, this.amount);
+            if (amount === 0n)
+                return undefined;
+            return (state.deposit ??= {
+                amount: `${amount}`, target_balance: `${BigInt(state.balance) + amount}`, reference: newReference,
+                expires_at: getNowSeconds() + DEPOSIT_LIFETIME_SECONDS, last_epoch: computeLastEpoch(latestNumber, DEPOSIT_EPOCH_SECONDS),
+            });
+        });
+        if (!deposit)
+            return {};
+        const { amount, reference, expires_at: expiresAt, last_epoch: lastEpoch } = deposit;
+        if (latestNumber >= lastEpoch)
+            return { reference, epoch: lastEpoch };
+        try {
+            const { epoch } = await this.wallet.sendPayment({ payee: this.store.address, amount: BigInt(amount), reference, expiresAt, lastEpoch }, this.call.options);
+            this.#hasOwnCheckpoint ||= reference === newReference;
+            return { reference, epoch, status: "paid" };
+        }
+        catch (error) {
+            const isUnsigned = error instanceof WalletDeclinedError && (reference === newReference || !["interrupted", "storage_failed"].includes(error.code));
+            if (!(error instanceof RefusedError) && !isUnsigned)
+                throw error;
+            await this.store.editState((state) => void (state.deposit?.reference === reference && delete state.deposit));
+            if (reference === newReference)
+                throw error;
+            return {};
+        }
+    }
+    async #startLock(account, ownDeadline) {
+        const lastEpoch = await this.call.computeLastEpoch(RESERVE_PAYMENT_LIFETIME_SECONDS);
+        const lock = await this.store.editState((state) => {
+            if (state.lock || state.deadline !== ownDeadline || state.checkpoint.number !== account.checkpoint?.number)
+                return undefined;
+            return (state.lock = beginLock(state, this.deadline, lastEpoch, account, getNowSeconds()));
+        });
+        return lock ? this.#sendLock(lock, false) : {};
+    }
+    async #sendLock({ deadline, reference, last_epoch: lastEpoch }, isResumed) {
+        const [{ call, store }, canBeForgotten] = [this, isResumed && this.store.getState().checkpoint.number >= lastEpoch];
+        const submission = await call.createSubmission(await signLock(call.context.network.id, store.key, store.reserve, 1n, deadline, lastEpoch, reference));
+        const verdict = await submission.awaitVerdict(canBeForgotten ? DEFAULT_TIMEOUT_MILLIS : Infinity);
+        try {
+            const { epoch } = await submission.buildResult(verdict);
+            this.#hasOwnCheckpoint ||= !isResumed;
+            return { reference, epoch, status: "paid" };
+        }
+        catch (error) {
+            if (verdict.kind === "unknown" && canBeForgotten && !call.signal.aborted)
+                return { reference, epoch: lastEpoch };
+            if (verdict.kind === "unknown" || verdict.value === "invalid_signature" || !(error instanceof RefusedError))
+                throw error;
+            if (!isResumed && error instanceof DeclinedError && !TRANSIENT_LOCK_CODES.includes(error.code))
+                throw error;
+            return { reference, epoch: verdict.value.epoch, status: "refused" };
+        }
+    }
+}
