@@ -125,6 +125,19 @@ func TestDepotCapturesTwoVouchersWithOneReference(t *testing.T) {
 	})
 }
 
+func TestDuplicateOfACaptureIsNotPaid(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.requireReserve("reserve", 2000, testTerm)
+		c, voucher, lastEpoch := f.newClient(t, f.serveGateway), f.takeFare("reserve", 200).Voucher.Voucher, f.getOpenEpoch()+10
+		requireValue(c.Submit(t.Context(), new(transportKey.SignCapture(f.GetID(), &voucher, 200, lastEpoch)), ExpectAnySale()))
+		voucher.Number++
+		payerKey.SignVoucher(f.GetID(), &voucher)
+		_, err := c.Submit(t.Context(), new(transportKey.SignCapture(f.GetID(), &voucher, 200, lastEpoch)), ExpectAnySale())
+		require.ErrorAs(t, err, new(*RefusedError))
+		require.ErrorContains(t, err, payment.CodeCaptureCollision)
+	})
+}
+
 func TestZeroedTailStopsNeitherReaderNorDepot(t *testing.T) {
 	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
 		f.requireReserve("reserve", 2000, testTerm)

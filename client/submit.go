@@ -203,6 +203,8 @@ func (s *submission) wakeCaller() {
 
 func (s *submission) getError() error {
 	switch isVerified := s.result.Evidence != ""; {
+	case isVerified && s.result.Status == payment.StatusDuplicate && s.signed.Kind == payment.KindCapture: // The paid one can be of another voucher.
+		return &RefusedError{PaymentID: s.id, Code: payment.CodeCaptureCollision}
 	case isVerified && s.result.Status.IsPaid():
 		return nil
 	case isVerified:

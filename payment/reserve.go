@@ -24,6 +24,9 @@ const (
 	DeadlineRegister = math.MaxUint16
 )
 
+// CodeCaptureCollision is the decline of a capture whose outcome is StatusDuplicate. It has moved no money, and needs another LastEpoch.
+const CodeCaptureCollision = "capture_collision"
+
 // Reserve holds the terms of an account that its owner sets aside for one operator (R25). The same terms serve any number of deadlines.
 type Reserve struct {
 	Owner    Address `json:"owner"`

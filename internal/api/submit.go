@@ -19,7 +19,9 @@ const submitPath = "/v1/payments"
 var (
 	errInvalidSignature = newProblem(http.StatusBadRequest, "invalid_signature", "%v", payment.ErrInvalidSignature)
 	errBodyTooLarge     = newProblem(http.StatusRequestEntityTooLarge, "body_too_large", "the request body is over %d bytes", maxBodyBytes)
-	errBodyTimeout      = newProblem(http.StatusRequestTimeout, "request_timeout", "request body read timeout")
+	errCaptureCollision = newProblem(http.StatusUnprocessableEntity, payment.CodeCaptureCollision,
+		"another capture of the reserve has the same amount, expiry, reference and last_epoch, so this one moves no money; sign it with another last_epoch")
+	errBodyTimeout = newProblem(http.StatusRequestTimeout, "request_timeout", "request body read timeout")
 )
 
 // bodyBuffer has one byte more than the largest valid body, which detects a larger one.
@@ -71,12 +73,24 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 	if submitted.failure != nil {
 		return submitted.failure, submitted.isSaturated
 	}
-	output := newPaymentOutput(s.buildSingleResponse(request.Context(), submitted))
+	response := s.buildSingleResponse(request.Context(), submitted)
+	if failure := checkCaptureStatus(&submitted.signed, response.Status); failure != nil {
+		return failure, false
+	}
+	output := newPaymentOutput(response)
 	body := responsePool.Get().(*[]byte)
 	defer responsePool.Put(body)
 	*body = append(output.Body.AppendJSON((*body)[:0]), '\n')
 	writeBody(writer, output.Status, jsonContentType, *body)
 	return nil, false
+}
+
+// checkCaptureStatus keeps a capture from reading as paid. A request omits the voucher's number, so its duplicate can be of another voucher.
+func checkCaptureStatus(signed *payment.Signed, status payment.Status) *problem {
+	if signed.Kind == payment.KindCapture && status == payment.StatusDuplicate {
+		return errCaptureCollision
+	}
+	return nil
 }
 
 func (s *Server) parseSubmission(request *http.Request, input *submitInput) *problem {

@@ -93,7 +93,10 @@ func (s *Server) readBatch(request *http.Request) (submissions []*requestSubmiss
 func (s *Server) appendBatchLine(line []byte, submitted *requestSubmission) []byte {
 	failure := submitted.failure
 	if failure == nil {
-		return new(s.completeResponse(submitted)).AppendJSON(line)
+		response := s.completeResponse(submitted)
+		if failure = checkCaptureStatus(&submitted.signed, response.Status); failure == nil {
+			return response.AppendJSON(line)
+		}
 	}
 	s.metrics.countProblem(failure)
 	encoded, _ := json.Marshal(payment.BatchProblem{PaymentID: submitted.entry.ID, Problem: failure.Problem, RetryAfterMillis: failure.retryAfter.Milliseconds()}) // No field can fail to encode.
