@@ -21,9 +21,12 @@ const (
 	claimUnreachable claimSet = 1 << iota
 	claimForgotten
 	claimPending
+	claimDenied // The payer cannot create the key record that is the payee.
 )
 
-// archiveTimeout is the time that the remaining gateways get after two have claimed to have forgotten an outcome.
+const codeKeyRecordDenied = "key_record_denied"
+
+// archiveTimeout is the time that the remaining gateways get after two have claimed to have forgotten an outcome, or have denied a key record.
 const archiveTimeout = 1500 * time.Millisecond
 
 func (c *Client) newObservation(fields *payment.Payment, subject string) *submission {
@@ -63,7 +66,9 @@ func (s *submission) recordClaim(now time.Time, gateway int, result *reply) {
 	if s.claims == nil {
 		s.claims = map[int]claimSet{}
 	}
-	switch {
+	switch failure, hasStatus := errors.AsType[*statusError](result.err); {
+	case hasStatus && failure.Code == codeKeyRecordDenied:
+		s.claims[gateway] = claimDenied
 	case errors.Is(result.err, errForgotten):
 		s.claims[gateway] = claimForgotten
 	case result.answer.Kind == failover.AnswerPending:
@@ -73,7 +78,9 @@ func (s *submission) recordClaim(now time.Time, gateway int, result *reply) {
 	default:
 		delete(s.claims, gateway)
 	}
-	if s.endsAt&claimUnreachable != 0 && s.endTime.IsZero() && s.countClaims(claimForgotten) >= s.client.countConfirmingGateways() {
+	confirmingCount := s.client.countConfirmingGateways()
+	isDenied := s.countClaims(s.endsAt&claimDenied) > 0 && s.countClaims(claimDenied|claimUnreachable) >= confirmingCount
+	if s.endTime.IsZero() && (isDenied || s.endsAt&claimUnreachable != 0 && s.countClaims(claimForgotten) >= confirmingCount) {
 		s.endTime = now.Add(archiveTimeout)
 		time.AfterFunc(archiveTimeout, s.wakeCaller)
 	}
@@ -98,4 +105,11 @@ func (s *submission) isExhausted() bool {
 	s.client.mutex.Lock()
 	defer s.client.mutex.Unlock()
 	return s.hasExhaustedGateways(time.Now())
+}
+
+// isDenied reports whether the submission has ended at claims of claimDenied, and no gateway has admitted the payment.
+func (s *submission) isDenied() bool {
+	s.client.mutex.Lock()
+	defer s.client.mutex.Unlock()
+	return s.hasExhaustedGateways(time.Now()) && s.countClaims(s.endsAt&claimDenied) > 0 && s.countClaims(claimPending) == 0
 }

@@ -59,7 +59,7 @@ func TestUnprovenPaymentChangesNoChosenAmount(t *testing.T) {
 		request.Amount = 400
 		requirePaid(t, f.openWallet(t, getWalletPath(t), routeRequests("/sales/", func(writer http.ResponseWriter, _ *http.Request) {
 			writeJSON(writer, http.StatusOK, payment.SaleResponse{Payments: []payment.SalePayment{claim}})
-		}, f.serveHonestly)), request, false)
+		}, f.serveHonestly), f.serveHonestly), request, false)
 		f.requireDebit(t, 400)
 	})
 }

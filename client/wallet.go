@@ -48,7 +48,8 @@ type WalletConfig struct {
 	// hold such payments for a while. Until they submit one without a LastEpoch, Send signs nothing.
 	KeepSigned bool
 	// ConfirmUnpaid, if not nil, is called before the wallet signs a request that has a reference and no LastEpoch, if another
-	// wallet file can have paid it. It returns true if the request is unpaid. Otherwise the purchase is declined with CodeConfirmationRequired.
+	// wallet file can have paid it. It is also called for a request with a MinAmount and a LastEpoch if no gateway lists its payments, as without
+	// a connection. It returns true if the request is unpaid. Otherwise the purchase is declined with CodeConfirmationRequired.
 	ConfirmUnpaid func(payment.Request) bool
 	// ConfirmRefunded, if not nil, is called instead of ConfirmUnpaid before a refund, if another wallet file can have refunded its sale. It returns the
 	// sum of those refunds, which counts toward the sale. If that is unknown, or if this refund is among them, isKnown must be false, and
@@ -191,7 +192,8 @@ func (w *Wallet) runPurchase(ctx context.Context, purchase walletstate.StartPurc
 		}
 		return purchase, err
 	})
-	if reply.Failure == walletstate.FailureUnconfirmed && confirmUnpaid != nil && confirmUnpaid(request) {
+	isUnconfirmed := reply.Failure == walletstate.FailureUnconfirmed || reply.Failure == walletstate.FailureAmountUnconfirmed
+	if isUnconfirmed && confirmUnpaid != nil && confirmUnpaid(request) {
 		purchase.IsConfirmedUnpaid = true
 		return w.runPurchase(ctx, purchase, confirmUnpaid)
 	}

@@ -56,8 +56,8 @@ func (w *Wallet) collectAccountClaims(ctx context.Context) (read walletstate.Acc
 // proveAccount returns the newest verified account once it has reached task.MinSequence and task.MinCheckpoint, or when ctx ends.
 func (w *Wallet) proveAccount(ctx context.Context, task *walletstate.Task) (proven walletstate.AccountProofEnded) {
 	c := w.config.Client
-	for ; ctx.Err() == nil; sleepFor(ctx, pollInterval) {
-		account, err := c.GetCertifiedAccount(ctx, w.config.Key.GetAddress(), proven.Checkpoint+1)
+	for minCheckpoint := uint64(1); ctx.Err() == nil; sleepFor(ctx, pollInterval) {
+		account, err := c.GetCertifiedAccount(ctx, w.config.Key.GetAddress(), minCheckpoint)
 		if err != nil || !account.IsVerified && !c.config.TrustGateways {
 			continue
 		}
@@ -67,6 +67,7 @@ func (w *Wallet) proveAccount(ctx context.Context, task *walletstate.Task) (prov
 		if proven.NextSequence >= task.MinSequence && proven.Checkpoint >= task.MinCheckpoint {
 			break
 		}
+		minCheckpoint = max(proven.Checkpoint+1, task.MinCheckpoint) // Otherwise one gateway could use up the timeout with older ones.
 	}
 	return proven
 }

@@ -9,8 +9,8 @@ import (
 )
 
 // findPaidAmount returns the amount of a proven payment that the account has made for request, or 0.
-// Like an account read, it ends after two gateways have listed none, and a purchase goes on without an answer.
-func (w *Wallet) findPaidAmount(ctx context.Context, request payment.Request) uint64 {
+// Like an account read, it ends after two gateways have listed none.
+func (w *Wallet) findPaidAmount(ctx context.Context, request payment.Request) (amount uint64, isAnswered bool) {
 	c, sale := w.config.Client, ExpectRequest(request)
 	ctx, cancel := context.WithTimeout(ctx, walletstate.QueryTimeout)
 	defer cancel()
@@ -24,19 +24,19 @@ func (w *Wallet) findPaidAmount(ctx context.Context, request payment.Request) ui
 		if answer.err != nil {
 			continue
 		} else if answer.value != nil {
-			return answer.value.Payment.Amount
+			return answer.value.Payment.Amount, true
 		} else if emptyCount++; emptyCount == c.countConfirmingGateways() {
 			break
 		}
 		time.AfterFunc(maxAccountAge/2, cancel)
 	}
-	return 0
+	return 0, emptyCount > 0
 }
 
 // isPaidWithOtherAmount reports whether a gateway proves that the account has paid the request of signed with another amount.
 func (w *Wallet) isPaidWithOtherAmount(ctx context.Context, signed *payment.Signed) bool {
 	request := signed.GetRequest()
 	request.MinAmount = 1
-	paidAmount := w.findPaidAmount(ctx, request)
+	paidAmount, _ := w.findPaidAmount(ctx, request)
 	return paidAmount != 0 && paidAmount != signed.Amount
 }

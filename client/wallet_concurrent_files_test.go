@@ -109,6 +109,22 @@ func TestEarlierAttemptHidesNoChosenAmountOfAnotherFile(t *testing.T) {
 	}
 }
 
+// KB9
+func TestChosenAmountWithoutASearchNeedsAConfirmation(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, request := f.openUsedWallet(t, routeRequests("/sales/", serveNothing, f.serveHonestly)), newTipRequest(400)
+		requirePaid(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), withAmount(request, 350), false)
+		_, _, err := wallet.Send(t.Context(), request)
+		requireErrorText(t, err, CodeConfirmationRequired)
+		wallet = f.reopenWallet(t, wallet, serveBadGateway)
+		_, err = wallet.Sign(t.Context(), request)
+		requireErrorText(t, err, CodeConfirmationRequired)
+		wallet.config.ConfirmUnpaid, request.Reference = confirmAnyRequest, payment.Reference{2}
+		requireSign(t, wallet, request, 1)
+		f.requireDebit(t, 351)
+	})
+}
+
 // peekPayment is readPayment, and leaves the body readable.
 func peekPayment(request *http.Request) payment.Signed {
 	signed, _ := readPayment(request)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -59,9 +58,6 @@ func newDistantRequest() payment.Request {
 }
 
 func TestDistantSaleWithASlowAccountProofIsNotCharged(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB10", "debit is 8002") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openUsedWallet(t, routeRequests("/proof", delayRequests(2100*time.Millisecond, f.serveHonestly), f.serveHonestly))
 		f.checkAbandonedDistantSale(t, wallet, newDistantRequest())

@@ -79,6 +79,8 @@ func (w *Wallet) describeFailure(ctx context.Context, reply *walletstate.Reply) 
 		return &DeclinedError{Code: codeEarlierPending, Detail: "an earlier payment has no verified outcome yet, and the request has no last_epoch" + checks.describeClock()}
 	case walletstate.FailureUnconfirmed:
 		return &DeclinedError{Code: CodeConfirmationRequired, Detail: "the account can have payments that this wallet file lacks, and the request has no last_epoch, so the ledger would not detect a second payment of it"}
+	case walletstate.FailureAmountUnconfirmed:
+		return &DeclinedError{Code: CodeConfirmationRequired, Detail: "no gateway has told whether another device of the account has paid this request, and the ledger would not detect a second payment with another amount"}
 	case walletstate.FailureSubmissionUnconfirmed:
 		newest := &reply.Uncancelled[len(reply.Uncancelled)-1]
 		return &DeclinedError{Code: CodeSubmissionUnconfirmed, Detail: fmt.Sprintf("earlier payments for shops have no verified outcome, and a new payment would not cancel them: %d in all, the last one of %s to %s",

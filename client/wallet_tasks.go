@@ -21,7 +21,8 @@ func (w *Wallet) runBackgroundTask(task *walletstate.Task) {
 	case walletstate.TaskProveAccount:
 		w.endTask(w.proveAccount(ctx, task))
 	case walletstate.TaskSearchAmount:
-		w.endTask(walletstate.AmountSearchEnded{Task: task.ID, PaidAmount: w.findPaidAmount(ctx, task.Request)})
+		amount, isAnswered := w.findPaidAmount(ctx, task.Request)
+		w.endTask(walletstate.AmountSearchEnded{Task: task.ID, PaidAmount: amount, IsAnswered: isAnswered})
 	default:
 		if settlement := w.runPaymentTask(ctx, task); task.IsReported && w.config.OnSettle != nil && settlement.Result.Status != payment.StatusPending {
 			w.config.OnSettle(settlement)
@@ -87,11 +88,27 @@ func (w *Wallet) sendTask(ctx context.Context, task *walletstate.Task) (Result, 
 	if s.endsAt |= claimForgotten; task.Call == 0 && task.Kind != walletstate.TaskSubmit {
 		s.endsAt |= claimUnreachable
 	}
+	if recordType, _ := task.Signed.Payee.ParseKeyRecord(); recordType != 0 && task.Kind == walletstate.TaskSubmit {
+		s.endsAt |= claimDenied
+	}
 	result, err := s.runUntilOutcome(ctx, ExpectAnySale())
-	if result.Status == payment.StatusPending {
+	if result.Status == payment.StatusPending && s.isDenied() {
+		return w.cancelKeyRecord(ctx, *task)
+	} else if result.Status == payment.StatusPending {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		result.isForgotten, result.isDeclined = errors.Is(err, errForgotten) && s.countClaims(claimPending) == 0, s.decline != nil
+	}
+	return result, err
+}
+
+// cancelKeyRecord ends a denied payment, which no void without a proof can end, and which would block later ones until its expiry.
+// After a false denial, the caller can repeat the call.
+func (w *Wallet) cancelKeyRecord(ctx context.Context, task walletstate.Task) (Result, error) {
+	task.Kind, task.ChecksAmount = walletstate.TaskCancel, false
+	result, err := w.sendTask(ctx, &task)
+	if refused, isRefused := errors.AsType[*RefusedError](err); isRefused {
+		refused.Code = codeKeyRecordDenied
 	}
 	return result, err
 }

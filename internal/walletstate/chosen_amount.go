@@ -7,7 +7,7 @@ import "voltra.dev/voltra/payment"
 
 // amountSearch is the state of the TaskSearchAmount of a purchase.
 type amountSearch struct {
-	isStarted, hasEnded bool
+	isStarted, hasEnded, isAnswered bool
 	// isPaid means that the amount of the purchase's request is that of a proven payment.
 	isPaid bool
 }
@@ -22,7 +22,7 @@ func (r *Record) needsAmountCheck() bool { return isSearchable(r.getRequest()) }
 
 // advanceSearch starts the search if the purchase needs one.
 func (p *purchase) advanceSearch(m *Machine) (isRunning bool) {
-	if !p.search.isStarted && isSearchable(p.Request) {
+	if !p.search.isStarted && !p.IsConfirmedUnpaid && isSearchable(p.Request) {
 		m.lastTaskID++
 		p.search.isStarted, m.searches[m.lastTaskID] = true, p
 		m.actions.Tasks = append(m.actions.Tasks, Task{ID: m.lastTaskID, Kind: TaskSearchAmount, Timeout: QueryTimeout, Request: p.Request})
@@ -33,7 +33,7 @@ func (p *purchase) advanceSearch(m *Machine) (isRunning bool) {
 func (e AmountSearchEnded) applyTo(m *Machine) {
 	p := m.searches[e.Task]
 	delete(m.searches, e.Task)
-	if p.search.hasEnded = true; e.PaidAmount != 0 {
+	if p.search.hasEnded, p.search.isAnswered = true, e.IsAnswered; e.PaidAmount != 0 {
 		p.search.isPaid, p.Request.Amount = true, e.PaidAmount
 	}
 }

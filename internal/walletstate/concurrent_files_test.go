@@ -76,6 +76,12 @@ func (m *model) runChosenAmounts() {
 			}
 		}
 		request.Amount = 3
+		if m.dropsSearches = m.random.IntN(2) == 0; m.dropsSearches { // KB9
+			m.startPurchase(second, StartPurchase{Request: request, IsHandOver: m.random.IntN(2) == 0})
+			m.runUntilIdle(second)
+			require.Equal(m.t, FailureAmountUnconfirmed, second.lastReply.Failure)
+		}
+		m.dropsSearches = false
 		m.startPurchase(second, StartPurchase{Request: request})
 		m.runUntilIdle(second)
 		m.now = m.now.Add(3 * time.Second)

@@ -91,6 +91,8 @@ type AmountSearchEnded struct {
 	Task TaskID
 	// PaidAmount is that of a proven payment of the request by this account, or 0.
 	PaidAmount uint64
+	// IsAnswered is false if no gateway has listed the payments of the request.
+	IsAnswered bool
 }
 
 // WriteFailed means that a Write is not stored. The Machine then signs nothing.
@@ -192,4 +194,5 @@ const (
 	FailureFull
 	FailureNotPending
 	FailureStillPayable
+	FailureAmountUnconfirmed // The search has no answer, so the purchase needs StartPurchase.IsConfirmedUnpaid.
 )

@@ -62,6 +62,8 @@ type model struct {
 	devices    []*modelDevice
 	requests   []payment.Request
 	lastCallID CallID
+	// dropsSearches leaves each TaskSearchAmount without an answer.
+	dropsSearches bool
 	// disclosed holds the payments and voids that a shop or a gateway has seen, and can submit at any time.
 	disclosed []payment.Payment
 	// mayCancel holds the payments whose cancellation the payer has permitted, by Sign or by Cancel.
@@ -261,8 +263,10 @@ func (m *model) startResumption(device *modelDevice) {
 func (m *model) runAccountTask(task Task) Event {
 	count := uint64(len(m.spends))
 	switch isFaulty := m.drawFault(); {
+	case task.Kind == TaskSearchAmount && m.dropsSearches:
+		return AmountSearchEnded{Task: task.ID}
 	case task.Kind == TaskSearchAmount:
-		return AmountSearchEnded{Task: task.ID, PaidAmount: m.findPaidAmount(task.Request)}
+		return AmountSearchEnded{Task: task.ID, PaidAmount: m.findPaidAmount(task.Request), IsAnswered: true}
 	case task.Kind == TaskReadAccount && isFaulty:
 		lie := AccountReadEnded{IsConnected: true, HasClaim: true, NextSequence: chooseElement(m.random, 0, count+1, 5000), IsAgreed: true, IsUnfunded: m.random.IntN(2) == 0}
 		return chooseElement(m.random, AccountReadEnded{}, lie)

@@ -63,9 +63,13 @@ func (p *purchase) getLastEpoch() uint64 {
 	return p.Request.LastEpoch
 }
 
-// lacksCheckpoint reports whether Sign must fail after proveCancellable. It needs a current proof, so no purchase depends on an account read.
+// lacksCheckpoint reports whether Sign must fail after proveCancellable. It signs without the evidence only if no gateway reports or proves the account.
 func (p *purchase) lacksCheckpoint(m *Machine) bool {
-	return p.needsCheckpoint(m) && p.hasCurrentProof(m)
+	return p.needsCheckpoint(m) && (p.hasCurrentProof(m) || p.hasAccountClaim(m))
+}
+
+func (p *purchase) hasAccountClaim(m *Machine) bool {
+	return p.hasRead && m.account.latestRead.HasClaim
 }
 
 func (p *purchase) hasCurrentProof(m *Machine) bool {
@@ -73,8 +77,12 @@ func (p *purchase) hasCurrentProof(m *Machine) bool {
 }
 
 func (p *purchase) proveCancellable(m *Machine) {
+	timeout := QueryTimeout
+	if p.hasAccountClaim(m) {
+		timeout = certificationTimeout
+	}
 	if p.needsCheckpoint(m) {
-		m.startProofTask(Task{Timeout: QueryTimeout, MinCheckpoint: p.getLastEpoch() - payment.MaxLifetimeEpochs})
+		m.startProofTask(Task{Timeout: timeout, MinCheckpoint: p.getLastEpoch() - payment.MaxLifetimeEpochs})
 	}
 }
 

@@ -193,6 +193,8 @@ func (p *purchase) signNewPayment(m *Machine) Reply {
 		return Reply{IsDone: true, Failure: FailureSequenceUnknown}
 	case p.lacksCheckpoint(m):
 		return Reply{IsDone: true, Failure: FailureDistantLastEpoch}
+	case p.search.isStarted && !p.search.isAnswered:
+		return Reply{IsDone: true, Failure: FailureAmountUnconfirmed}
 	case p.needsConfirmation(m):
 		return Reply{IsDone: true, Failure: FailureUnconfirmed}
 	case p.reliesOnFile() && p.isOnline && !p.hasRepeatedStages && (m.hasUncheckedSpend(m.wasIgnored) || m.hasUncheckedSpend(m.isUnanswered)):

@@ -24,8 +24,10 @@ type runningTask struct {
 
 func (m *Machine) startTask(subject *entry, task Task) {
 	m.lastTaskID++
-	// The ledger refuses an expired payment within a few checkpoints. Only after an outage does that need a void.
-	task.ID, task.Signed, task.IsExpired = m.lastTaskID, subject.Signed, isExpired(m.now.Add(-certificationTimeout), subject.Signed.ExpiresAt)
+	task.ID, task.Signed, task.IsExpired = m.lastTaskID, subject.Signed, isExpired(m.now, subject.Signed.ExpiresAt)
+	if task.Call != 0 { // The ledger refuses an expired payment within a few checkpoints. A caller can wait for that, but the next purchase cannot.
+		task.IsExpired = isExpired(m.now.Add(-certificationTimeout), subject.Signed.ExpiresAt)
+	}
 	m.tasks[task.ID] = runningTask{subject, task.Kind, task.Call}
 	m.actions.Tasks = append(m.actions.Tasks, task)
 	if subject.taskCount++; task.Call != 0 {

@@ -13,13 +13,18 @@ and a ranged one behind more than it can replace. Test: `TestOfflineSignNeedsACo
 | The payment carries the payer's void, if the request announces support | It is sound, but adds nothing: a till that can announce support and submit a void has a connection, and so can set `last_epoch`. Released tills would stay exposed. At a till that uploads later, the void would cancel the previous bus's fare |
 | The confirmation starts the purchase again | With a silent gateway it waited twice for the account read, and 9 of 16 concurrent calls timed out. The confirmed call asks no gateway |
 
+## A distant last epoch with a connection
+
+**Invariant: once a gateway reports the account, a shop gets a payment only if a certified checkpoint shows it as cancellable.** An earlier version of that rule failed valid calls whose proof took 2.1 s, so the proof now has 8 s.
+Tests: `TestDistantSaleWithASlowAccountProofIsNotCharged`, `TestRangedSignSucceedsWithASlowAccountProof`. **Cost:** a request with a distant last epoch fails after 8 s instead of 2 s, and a valid one fails if no gateway proves the account by then.
+
 ## What remains
 
 A signed payment is chargeable until a void reaches the validators. With a last epoch over 256 ahead, that is later than the next purchase. An offline wallet cannot detect such a request:
 it has no lower bound of the epoch, because epochs can stall. Declining or confirming would apply to every offline purchase, and the user cannot answer that question. An exact payment instead would lose R17,
 and a void that applies earlier would make the set of settled requests unbounded. Only a shop that forges its request gains, and it could as well have submitted the payment at once.
 A shorter bound of the expiry for an unchecked request would only shorten the exposure, and would fail every offline purchase of a device whose clock is behind by more.
-The wallet reports the payment as pending, never as cancelled. Expected failures: `TestOfflineSaleWithADistantLastEpochIsNotCharged`, `TestDistantSaleWithASlowAccountProofIsNotCharged`.
+The wallet reports the payment as pending, never as cancelled. Expected failure: `TestOfflineSaleWithADistantLastEpochIsNotCharged`.
 
 ## Earlier designs
 

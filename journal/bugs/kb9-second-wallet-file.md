@@ -24,6 +24,9 @@ A list now names the checkpoints that it covers, and the renewal fails unless th
 It takes the amount of a proven one, so the ledger answers `duplicate`, and no new state or outcome is needed. Tests: `TestRequestWithAChosenAmountIsPaidOnceByTwoFiles`, `TestUnprovenPaymentChangesNoChosenAmount`, `wallet.test.js`.
 **Cost:** one round trip for such a purchase, 500 ms more if only one gateway answers, and 2 s if none does. Other purchases ask nothing.
 
+**Invariant: without an answer to that search, a wallet signs no new amount unless the caller confirms the request as unpaid.** Test: `TestChosenAmountWithoutASearchNeedsAConfirmation`.
+**Cost:** every offline purchase with `min_amount` and `last_epoch` asks the user. An unproven claim is no answer, so `TestUnprovenPaymentChangesNoChosenAmount` has a second, honest gateway. [KB1502](kb1502-tip-after-an-attempt.md) covers earlier attempts.
+
 Rejected by argument: a signed minimum in the payment, which replaces the amount in the request's ID. That also covers two offline devices. But `duplicate` would then vouch for an amount that nobody has paid,
 so a till would book, and could refund, a tip that it never got. Every till that treats `duplicate` as paid would also have to check the new field, or 0.01 would settle its sale.
 
@@ -41,7 +44,7 @@ In each case the wallet has the same file and the same answers in two runs, and 
 | A zero reference | A second purchase of the same amount |
 | After 31 days | A new request, because an exact record of random references grows without a bound |
 | A renewal that the shop builds itself | A new sale. A shop that asks again with a new reference is paid twice under any rule |
-| Another chosen amount on a second device that no gateway tells of the first payment | A first payment. The amount is part of the request's ID, and a rule without it would let 0.01 settle a sale |
+| Another chosen amount on a second device whose search precedes the first payment, or gets only empty lists | A first payment. The amount is part of the request's ID, and a rule without it would let 0.01 settle a sale |
 | A coin of an own payment that is kept, or is confirmed as submitted | The shop submits it. No proof helps, because the other file can spend that coin after the signature. `KeepSigned` and the confirmation are the caller's statements |
 | A coin of an own payment whose outcome is forgotten | The shop has submitted it. A confirmation was built, and made the only file confirm every fare ([KB540](../wallet-state-machine.md#findings-of-the-second-check)). A listed archive forgets no outcome |
 

@@ -61,7 +61,7 @@ export interface SubmissionContext {
 }
 
 /** An answer without an outcome. */
-export type GatewayClaim = "unreachable" | "forgotten" | "pending";
+export type GatewayClaim = "unreachable" | "forgotten" | "pending" | "denied";
 
 /** What a wallet adds to a submission. */
 export interface SubmissionHooks {
@@ -79,6 +79,7 @@ type Outcome = Claim & { reason: string; gateway: string } & Pick<Result, "isRep
 
 export const DEFAULT_TIMEOUT_MILLIS = 10_000;
 /** After these declines a void turns the decline into a refusal. */
+export const KEY_RECORD_DENIED_CODE = "key_record_denied";
 const UNPAYABLE_CODES = ["insufficient_funds", "deposit_too_small", "amount_too_large"];
 const GAP_CODE = "earlier_payment_pending";
 const GAP_REMARK = "; it waits for an earlier payment of the payer, which its shop can submit and the payer can cancel";
@@ -105,6 +106,7 @@ export class Submission {
   readonly #startMillis = Date.now();
   readonly #proofs: ProofLease;
   #declineCode = "";
+  #isUnpayable = false;
   #clockRemark = "";
   #isContested = false;
   #isBehindGap = false;
@@ -132,8 +134,9 @@ export class Submission {
     return this.buildResult(await this.awaitVerdict(timeoutMillis));
   }
 
+  /** A gateway has claimed that the payment is unpayable now. Any other decline, such as an expiry, is no reason to suspend it. */
   get isDeclined(): boolean {
-    return this.#declineCode !== "";
+    return this.#isUnpayable;
   }
 
   async awaitVerdict(timeoutMillis = this.options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS): Promise<Verdict<Outcome | "invalid_signature">> {
@@ -219,7 +222,7 @@ export class Submission {
       const limitMillis = this.hooks.isWaitShort && !this.#isOutcomeReported ? Math.min(maxWaitMillis, QUERY_HEDGE_DELAY_MILLIS) : maxWaitMillis;
       const response = await this.#postBody(gateway, voidBody, limitMillis, signal, restartTimeout, isLowPriority);
       if ("kind" in response) return response;
-      this.hooks.onClaim?.(gateway, response.isFromGateway || response.status === 429 ? undefined : "unreachable");
+      this.hooks.onClaim?.(gateway, response.body.code === KEY_RECORD_DENIED_CODE ? "denied" : response.isFromGateway || response.status === 429 ? undefined : "unreachable");
       if (this.hooks.observedSubject) return classifyStatus(response);
       const { status, body } = response;
       const code = sanitizeCode(body.code);
@@ -267,6 +270,7 @@ export class Submission {
 
   #recordDecline(response: JsonResponse, gateway: string, code: string): void {
     this.#decliners.add(gateway);
+    this.#isUnpayable ||= UNPAYABLE_CODES.includes(code);
     if (code === "expired") this.#recordClock(response);
     if (this.#declineCode) return;
     this.#declineCode = code;

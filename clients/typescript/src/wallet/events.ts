@@ -51,6 +51,13 @@ export interface AccountProof {
   isCurrent: boolean;
 }
 
+export interface AmountSearch {
+  /** That of a proven payment of the request by this account. */
+  paidAmount?: bigint;
+  /** It is false if no gateway has listed the payments of the request. */
+  isAnswered: boolean;
+}
+
 export type StartCall = StartPurchase | { type: "resume" | "idleWait"; call: number } | { type: "cancel"; call: number; ids: string[] } | { type: "discard"; call: number; id: string };
 
 export type WalletEvent =
@@ -59,8 +66,7 @@ export type WalletEvent =
   | PaymentTaskEnded
   | ({ type: "accountReadEnded" } & AccountRead)
   | ({ type: "accountProofEnded" } & AccountProof)
-  /** paidAmount is that of a proven payment of the request by this account. */
-  | { type: "amountSearchEnded"; task: number; paidAmount?: bigint }
+  | ({ type: "amountSearchEnded"; task: number } & AmountSearch)
   | { type: "writeFailed" };
 
 export type PaymentTaskKind = "submit" | "cancel" | "observe" | "observeVoid";
@@ -93,7 +99,7 @@ export type Task = PaymentTask | ProofTask | { kind: "readAccount"; timeoutMilli
 
 export type Failure =
   | "interrupted" | "write" | "signer" | "requestExpired" | "unfunded" | "sequenceUnknown" | "wrongNetwork" | "earlierKept" | "earlierUncancelled" | "earlierUnknown"
-  | "unconfirmed" | "submissionUnconfirmed" | "outcomeUnknown" | "distantLastEpoch" | "full" | "notPending" | "stillPayable";
+  | "unconfirmed" | "submissionUnconfirmed" | "outcomeUnknown" | "distantLastEpoch" | "full" | "notPending" | "stillPayable" | "amountUnconfirmed";
 
 /** Unless it is done, the host polls the call once its tasks have ended, or if it has none, after the end of any task or at waitUntilMillis. */
 export interface Reply {

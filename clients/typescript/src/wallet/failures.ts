@@ -20,6 +20,8 @@ export function describeFailure(failure: Failure, { record, uncancelled, payment
     case "earlierUnknown": return new WalletDeclinedError("earlier_payment_pending", "an earlier payment has no verified outcome yet, and the request has no lastEpoch");
     case "unconfirmed":
       return new WalletDeclinedError("confirmation_required", "the account can have payments that this wallet lacks, and the request has no lastEpoch, so the ledger would not detect a second payment of it");
+    case "amountUnconfirmed":
+      return new WalletDeclinedError("confirmation_required", "no gateway has told whether another device of the account has paid this request, and the ledger would not detect a second payment with another amount");
     case "submissionUnconfirmed":
       return new WalletDeclinedError("submission_unconfirmed", `${uncancelled!.length} earlier payments for shops have no verified outcome, and a new payment would not cancel them`);
     case "outcomeUnknown": return new OutcomeUnknownError(record!.paymentId, "it has expired or is being cancelled, and its refusal is not verified yet");

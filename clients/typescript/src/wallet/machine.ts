@@ -46,7 +46,7 @@ export class Machine extends WalletState {
       case "accountReadEnded": return applyAccountRead(this, event);
       case "accountProofEnded": return applyAccountProof(this, event);
       case "amountSearchEnded":
-        this.searches.get(event.task)!(event.paidAmount);
+        this.searches.get(event.task)!(event);
         return void this.searches.delete(event.task);
       case "writeFailed": this.hasWriteFailed = true;
     }

@@ -32,8 +32,9 @@ export class Preparation {
 
   get isRequestExpired(): boolean { return isExpired(this.m.nowMillis, this.start.request.expiresAt); }
   get hasCurrentProof(): boolean { return this.m.account.currentProofCount > this.#initialProofCount; }
-  /** A shop would get a payment that a current checkpoint does not show as cancellable. */
-  get lacksCheckpoint(): boolean { return this.#needsCheckpoint && this.hasCurrentProof; }
+  /** A shop would get a payment that no checkpoint shows as cancellable, although a gateway reports or proves the account. */
+  get lacksCheckpoint(): boolean { return this.#needsCheckpoint && (this.hasCurrentProof || this.#hasAccountClaim); }
+  get #hasAccountClaim(): boolean { return this.#hasRead && this.m.account.latestRead.hasClaim; }
   get #needsSequence(): boolean { return !this.existing && !this.isRanged; }
   get #needsProof(): boolean { return this.#needsSequence || this.#needsCheckpoint; }
   get #paymentLastEpoch(): number { return this.existing?.lastEpoch ?? this.lastEpoch; }
@@ -143,7 +144,7 @@ export class Preparation {
     this.stage = "proof";
     if (!this.isOnline) return undefined;
     if (this.#needsSequence && this.#hasRead) this.#proveDoubtfulSequence();
-    if (this.#needsCheckpoint) startProof(m, { minCheckpoint: this.#paymentLastEpoch - MAX_LIFETIME_EPOCHS });
+    if (this.#needsCheckpoint) startProof(m, { minCheckpoint: this.#paymentLastEpoch - MAX_LIFETIME_EPOCHS, ...(this.#hasAccountClaim && { timeoutMillis: CERTIFICATION_TIMEOUT_MILLIS }) });
     if (this.existing) return undefined;
     const epoch = Math.max(m.counters.provenCheckpoint, m.hasExactPayment ? 0 : this.lastEpoch);
     if (m.unattended.some((open) => !open.record.isPremature && open.isPrematureAt(epoch))) startProof(m);

@@ -21,7 +21,7 @@ export class Purchase {
   #isRepeat = false;
   #hasRepeatedStages = false;
   /** The state of the search for a chosen amount. With "paid", the amount of the request is that of a proven payment. */
-  #search: "running" | "unpaid" | "paid" | undefined;
+  #search: "running" | "unanswered" | "unpaid" | "paid" | undefined;
 
   constructor(private readonly m: WalletState, private readonly start: StartPurchase) {
     this.#preparation = new Preparation(m, start);
@@ -74,10 +74,13 @@ export class Purchase {
   /** Starts the search if the call needs one, and reports whether it is running. */
   #advanceSearch(): boolean {
     const { m, start } = this;
-    if (this.#search || !isSearchable(start.request)) return this.#search === "running";
+    if (this.#search || start.isConfirmedUnpaid || !isSearchable(start.request)) return this.#search === "running";
     this.#search = "running";
     m.actions.tasks.push({ kind: "searchAmount", id: ++m.lastTaskId, timeoutMillis: QUERY_TIMEOUT_MILLIS, request: start.request });
-    m.searches.set(m.lastTaskId, (amount) => ([this.#search, start.request] = amount ? ["paid", { ...start.request, amount }] : ["unpaid", start.request]));
+    m.searches.set(m.lastTaskId, ({ paidAmount, isAnswered }) => {
+      this.#search = paidAmount ? "paid" : isAnswered ? "unpaid" : "unanswered";
+      start.request = { ...start.request, amount: paidAmount ?? start.request.amount };
+    });
     return true;
   }
 
@@ -142,6 +145,7 @@ export class Purchase {
     if (preparation.isRequestExpired) return failCall("requestExpired");
     if (!isRanged && m.isEmpty && !m.account.latestRead.hasClaim) return failCall("sequenceUnknown");
     if (preparation.lacksCheckpoint) return failCall("distantLastEpoch");
+    if (this.#search === "unanswered") return failCall("amountUnconfirmed");
     if (this.#needsConfirmation()) return failCall("unconfirmed");
     const hasUnexplainedSpend = counters.spentCount > counters.explainedCount;
     const unchecked = reliesOnWallet && preparation.isOnline && hasUnexplainedSpend ? m.unattended.filter((open) => open.minSequence < counters.spentCount && open.taskCount === 0) : [];

@@ -1,22 +1,23 @@
 // Runs the wallet's tasks on the network. client/wallet_tasks.go, wallet_account.go and observation.go do the same.
 import { queryCertifiedAccount } from "../account.js";
+import { decodeAddress } from "../address.js";
 import { CheckpointReader, POLL_INTERVAL_MILLIS } from "../checkpoint.js";
-import { OutcomeUnknownError, RefusedError } from "../errors.js";
+import { DeclinedError, OutcomeUnknownError, RefusedError } from "../errors.js";
 import { fetchJson, getBody, runWithTimeout, waitMillis } from "../http.js";
 import { type Key, type Payment, ZERO_REFERENCE, acceptsAmount, computePaymentId, computeRequestKey, computeSpendId, type SignedPayment } from "../payment.js";
 import { QUERY_FANOUT } from "../query.js";
 import type { PaymentRequest } from "../request.js";
-import { type GatewayClaim, type Result, Submission, type SubmissionContext, type SubmissionHooks } from "../submission.js";
+import { type GatewayClaim, KEY_RECORD_DENIED_CODE, type Result, Submission, type SubmissionContext, type SubmissionHooks } from "../submission.js";
 import { parseUint64 } from "../values.js";
 import { formatAuthorizedVoid } from "../void.js";
 import { findProvenPayment } from "../wait_request.js";
-import { type AccountProof, type AccountRead, NO_READ, type PaymentTask, type PaymentTaskEnded, type ProofTask } from "./events.js";
+import { type AccountProof, type AccountRead, type AmountSearch, NO_READ, type PaymentTask, type PaymentTaskEnded, type ProofTask } from "./events.js";
 import { getRecordRequest } from "./record.js";
 import { QUERY_TIMEOUT_MILLIS } from "./state.js";
 
 /** The time after which every gateway reflects a final payment. */
 const MAX_ACCOUNT_AGE_MILLIS = 1000;
-/** The time that the remaining gateways get after two have claimed to have forgotten an outcome. */
+/** The time that the remaining gateways get after two have claimed to have forgotten an outcome, or have denied a key record. */
 const ARCHIVE_TIMEOUT_MILLIS = 1500;
 const MAX_QUERY_GATEWAY_COUNT = 16;
 
@@ -27,6 +28,9 @@ export interface TaskResult {
   settlement: Settlement;
   ended: PaymentTaskEnded;
 }
+
+/** docs/formats/reserve.md has the prefix. */
+const isKeyRecord = (address: string) => new TextDecoder().decode(decodeAddress(address).subarray(0, 7)) === "voltra/";
 
 export function describeUnknown(task: PaymentTask, error: OutcomeUnknownError): TaskResult {
   return {
@@ -80,28 +84,29 @@ export class WalletRequests {
   }
 
   /** Returns the amount of a proven payment that the account has made for request. It ends like an account read. */
-  findPaidAmount(request: PaymentRequest, outerSignal: AbortSignal): Promise<bigint | undefined> {
+  findPaidAmount(request: PaymentRequest, outerSignal: AbortSignal): Promise<AmountSearch> {
     const isSought = ({ payer, amount, expiresAt, ranged }: Payment) =>
       payer === this.key.address && expiresAt === request.expiresAt && ranged?.lastEpoch === request.lastEpoch && acceptsAmount(request, amount);
     let emptyCount = 0;
     return runWithTimeout(QUERY_TIMEOUT_MILLIS, outerSignal, (signal) => new Promise((resolve) => {
       const askGateway = async (gateway: string) => {
         const paid = await findProvenPayment(this.context, request, gateway, isSought, signal);
-        if (paid || ++emptyCount === this.#confirmingCount) return resolve(paid?.payment.amount);
-        void waitMillis(MAX_ACCOUNT_AGE_MILLIS / 2, signal).then(() => resolve(undefined));
+        if (paid || ++emptyCount === this.#confirmingCount) return resolve({ paidAmount: paid?.payment.amount, isAnswered: true });
+        void waitMillis(MAX_ACCOUNT_AGE_MILLIS / 2, signal).then(() => resolve({ isAnswered: true }));
       };
-      void Promise.allSettled(this.context.ranking.gateways.slice(0, QUERY_FANOUT).map(askGateway)).then(() => resolve(undefined));
+      void Promise.allSettled(this.context.ranking.gateways.slice(0, QUERY_FANOUT).map(askGateway)).then(() => resolve({ isAnswered: emptyCount > 0 }));
     }));
   }
 
   /** Returns the newest verified account once it has reached both minimums, or when signal aborts. */
   async proveAccount({ minSequence, minCheckpoint, timeoutMillis }: ProofTask, signal: AbortSignal): Promise<AccountProof> {
     let proven = { nextSequence: 0, checkpoint: 0, isCurrent: false };
-    for (; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
-      const account = await queryCertifiedAccount(this.createReader(timeoutMillis, signal), this.key.address, proven.checkpoint + 1).catch(() => undefined);
+    for (let nextCheckpoint = 1; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
+      const account = await queryCertifiedAccount(this.createReader(timeoutMillis, signal), this.key.address, nextCheckpoint).catch(() => undefined);
       if (!account?.isVerified) continue;
       proven = { nextSequence: Number(account.nextSequence), checkpoint: account.checkpoint!.number, isCurrent: account.hasCurrentCheckpoint === true };
       if (proven.nextSequence >= minSequence && proven.checkpoint >= minCheckpoint) break;
+      nextCheckpoint = Math.max(proven.checkpoint + 1, minCheckpoint); // Otherwise one gateway could use up the timeout with older ones.
     }
     return proven;
   }
@@ -109,7 +114,7 @@ export class WalletRequests {
   /** It never rejects. */
   async runPaymentTask(task: PaymentTask, signal: AbortSignal): Promise<TaskResult> {
     const { signed } = task;
-    const paidAmount = task.checksAmount ? await this.findPaidAmount(getRecordRequest({ signed, hasChosenAmount: true }), signal) : undefined;
+    const paidAmount = task.checksAmount ? (await this.findPaidAmount(getRecordRequest({ signed, hasChosenAmount: true }), signal)).paidAmount : undefined;
     const kind = paidAmount !== undefined && paidAmount !== signed.amount ? "cancel" : task.kind;
     const paymentId = await computePaymentId(this.context.network.id, signed);
     if (task.graceMillis > 0) {
@@ -125,7 +130,16 @@ export class WalletRequests {
     const endsAt: GatewayClaim[] = task.call === 0 && kind !== "submit" ? ["forgotten", "unreachable"] : ["forgotten"];
     if (kind === "observe") return this.#awaitOutcome(task, paymentId, [...endsAt, "pending"], signal, { observedSubject: "payment" });
     if (kind === "observeVoid") return this.#awaitOutcome(task, await this.#computeVoidId(signed), endsAt, signal, { observedSubject: "void" });
-    return this.#awaitOutcome(task, paymentId, endsAt, signal, { expiryVoidBody: voidBody }, kind === "cancel" ? voidBody : undefined);
+    if (kind === "submit" && isKeyRecord(signed.payee)) endsAt.push("denied");
+    const result = await this.#awaitOutcome(task, paymentId, endsAt, signal, { expiryVoidBody: voidBody }, kind === "cancel" ? voidBody : undefined);
+    return result.isDenied ? this.#cancelKeyRecord(task, signal) : result;
+  }
+
+  /** Ends a denied payment, which no void without a proof can end, and which would block later ones until its expiry. */
+  async #cancelKeyRecord(task: PaymentTask, signal: AbortSignal): Promise<TaskResult> {
+    const { settlement, ended } = await this.runPaymentTask({ ...task, kind: "cancel", checksAmount: false }, signal);
+    const { payment, error } = settlement;
+    return { ended, settlement: error instanceof RefusedError ? { payment, error: new DeclinedError(error.paymentId, KEY_RECORD_DENIED_CODE, error.reason) } : settlement };
   }
 
   async #computeVoidId(signed: SignedPayment): Promise<string> {
@@ -135,15 +149,17 @@ export class WalletRequests {
   }
 
   /** Ends before signal aborts if the claims of endsAt make an outcome unlikely. */
-  #awaitOutcome(task: PaymentTask, id: string, endsAt: GatewayClaim[], outerSignal: AbortSignal, hooks: SubmissionHooks, cancellationBody?: string): Promise<TaskResult & { isExhausted: boolean }> {
+  #awaitOutcome(task: PaymentTask, id: string, endsAt: GatewayClaim[], outerSignal: AbortSignal, hooks: SubmissionHooks, cancellationBody?: string): Promise<TaskResult & { isExhausted: boolean; isDenied: boolean }> {
     const [claims, exhaustion, { signed }] = [new Map<string, GatewayClaim | undefined>(), new AbortController(), task];
     const countClaims = (selected: GatewayClaim[]) => [...claims.values()].filter((claim) => claim && selected.includes(claim)).length;
+    const hasDenial = () => endsAt.includes("denied") && countClaims(["denied"]) > 0;
     return runWithTimeout(Infinity, outerSignal, async (signal) => {
       const onClaim = (gateway: string, claim?: GatewayClaim) => {
         claims.set(gateway, claim);
         const isPendingConfirmed = endsAt.includes("pending") && countClaims(["pending"]) >= this.#confirmingCount;
         if (isPendingConfirmed || countClaims(endsAt) >= Math.min(this.context.ranking.gateways.length, MAX_QUERY_GATEWAY_COUNT)) exhaustion.abort();
-        if (endsAt.includes("unreachable") && countClaims(["forgotten"]) >= this.#confirmingCount) void waitMillis(ARCHIVE_TIMEOUT_MILLIS, signal).then(() => exhaustion.abort());
+        const isDenialConfirmed = hasDenial() && countClaims(["denied", "unreachable"]) >= this.#confirmingCount;
+        if (isDenialConfirmed || (endsAt.includes("unreachable") && countClaims(["forgotten"]) >= this.#confirmingCount)) void waitMillis(ARCHIVE_TIMEOUT_MILLIS, signal).then(() => exhaustion.abort());
       };
       const options = { signal: AbortSignal.any([signal, exhaustion.signal]), timeoutMillis: Infinity };
       const submission = new Submission(this.context, signed, id, signed, options, cancellationBody, { ...hooks, isWaitShort: endsAt.includes("pending"), onClaim });
@@ -156,7 +172,8 @@ export class WalletRequests {
       } else {
         [ended.isForgotten, ended.isDeclined] = [countClaims(["forgotten"]) > 0 && countClaims(["pending"]) === 0, submission.isDeclined];
       }
-      return { settlement, ended, isExhausted: exhaustion.signal.aborted };
+      const isExhausted = exhaustion.signal.aborted;
+      return { settlement, ended, isExhausted, isDenied: isExhausted && ended.status === "pending" && hasDenial() && countClaims(["pending"]) === 0 };
     });
   }
 }

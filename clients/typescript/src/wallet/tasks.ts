@@ -13,7 +13,7 @@ const MAX_FILLER_COUNT = 1024;
 export function startTask(m: WalletState, entry: Entry, kind: PaymentTaskKind, fields: Partial<PaymentTask>): void {
   const task: PaymentTask = {
     kind, id: ++m.lastTaskId, call: 0, timeoutMillis: 0, graceMillis: 0, isReported: false, checksAmount: false, signed: entry.record.signed,
-    isExpired: isExpired(m.nowMillis - CERTIFICATION_TIMEOUT_MILLIS, entry.expiresAt), ...fields,
+    isExpired: isExpired(m.nowMillis - (fields.call ? CERTIFICATION_TIMEOUT_MILLIS : 0), entry.expiresAt), ...fields,
   };
   m.tasks.set(task.id, { entry, kind, call: task.call });
   m.actions.tasks.push(task);

@@ -28,7 +28,7 @@ export interface WalletOptions {
   retentionMillis?: number;
   /** Keeps the wallet from cancelling or replacing a result of signPayment. Set it if shops hold such payments for a while. */
   keepSigned?: boolean;
-  /** Is asked if another wallet can have paid a request without lastEpoch. true means that it is unpaid. Otherwise the code is "confirmation_required". */
+  /** Is asked if another wallet can have paid a request without lastEpoch, or one with minAmount whose payments no gateway lists. true means that it is unpaid. Otherwise the code is "confirmation_required". */
   confirmUnpaid?(request: PaymentRequest): boolean | Promise<boolean>;
   /** Is asked if signPayment can neither cancel earlier results nor learn their outcomes. true means that their shops have accepted them all. */
   confirmSubmitted?(earlier: SignedPayment[]): boolean | Promise<boolean>;
@@ -152,7 +152,7 @@ export class Wallet {
     const fenceReference = encodeHex(crypto.getRandomValues(new Uint8Array(16)));
     let purchase: Omit<StartPurchase, "call" | "nonce"> = { type: "purchase", request: normalizeRequest(request), fenceReference, isHandOver, isConfirmedUnpaid: false, confirmedSubmitted: [] };
     return this.#runCall((call) => ({ ...purchase, call, nonce: crypto.getRandomValues(new Uint16Array(1))[0]! }), options, async ({ failure, uncancelled = [] }) => {
-      if (failure === "unconfirmed" && (await this.options.confirmUnpaid?.(request)) === true) purchase = { ...purchase, isConfirmedUnpaid: true };
+      if ((failure === "unconfirmed" || failure === "amountUnconfirmed") && (await this.options.confirmUnpaid?.(request)) === true) purchase = { ...purchase, isConfirmedUnpaid: true };
       else if (failure === "submissionUnconfirmed" && (await this.options.confirmSubmitted?.(uncancelled.map(({ signed }) => signed))) === true) {
         purchase = { ...purchase, confirmedSubmitted: [...purchase.confirmedSubmitted, ...uncancelled.map(({ paymentId }) => paymentId)] };
       } else return false;

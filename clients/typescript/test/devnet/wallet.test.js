@@ -1,6 +1,7 @@
 // Runs the wallet against a real devnet. It needs Go.
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { Client, Key, RefusedError, createReference } from "../../dist/index.js";
 import { compactRecords, parseLines } from "../../dist/wallet/storage.js";
 import { createStorage } from "../memory_storage.js";
@@ -77,6 +78,29 @@ test("a pending tip is cancelled once another device has paid the request", asyn
   assert.equal((await first.sendPayment(request, options)).status, "duplicate");
   await Promise.all([first.close(), second.close()]);
   assert.equal(await fetchDebit(key), 350n);
+});
+
+test("a payment that gateways decline as expired blocks no later purchase", async () => {
+  const [key, storage, request] = [await createKey(), createStorage(), await createRequest(350n, true)];
+  let wallet = await offlineClient.openWallet({ key, storage });
+  request.expiresAt = Math.floor(Date.now() / 1000) + 6;
+  await assert.rejects(wallet.sendPayment(request, { timeoutMillis: 3000 }), { name: "OutcomeUnknownError" });
+  await wallet.close();
+  await setTimeout(1000 * request.expiresAt - Date.now());
+  wallet = await client.openWallet({ key, storage });
+  await assert.rejects(wallet.sendPayment(request, { timeoutMillis: 2000 }));
+  await wallet.sendPayment({ ...(await createRequest(200n, false)), isReusable: true }, options);
+  await wallet.close();
+  assert.equal(await fetchDebit(key), 200n);
+});
+
+test("a denied key record is refused, and blocks no later purchase", async () => {
+  const [key, first, second] = [await createKey(), await createKey(), await createKey()];
+  const wallet = await client.openWallet({ key, storage: createStorage() });
+  await wallet.setRecoveryAccount(key.address, first.address, options);
+  await assert.rejects(wallet.setRecoveryAccount(key.address, second.address, options), { name: "DeclinedError", code: "key_record_denied" });
+  assert.deepEqual(wallet.listPending(), []);
+  await wallet.close();
 });
 
 test("a second device that chooses another tip pays nothing", async () => {

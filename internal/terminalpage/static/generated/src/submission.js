@@ -8,6 +8,7 @@ import { checkStart, decideSale, readClaimedRepeat } from "./sale_start.js";
 import { ProofLease } from "./slow_link.js";
 import { ZERO_SIGNATURE, formatUnpayableVoid } from "./void.js";
 export const DEFAULT_TIMEOUT_MILLIS = 10_000;
+export const KEY_RECORD_DENIED_CODE = "key_record_denied";
 const UNPAYABLE_CODES = ["insufficient_funds", "deposit_too_small", "amount_too_large"];
 const GAP_CODE = "earlier_payment_pending";
 const GAP_REMARK = "; it waits for an earlier payment of the payer, which its shop can submit and the payer can cancel";
@@ -35,6 +36,7 @@ export class Submission {
     #startMillis = Date.now();
     #proofs;
     #declineCode = "";
+    #isUnpayable = false;
     #clockRemark = "";
     #isContested = false;
     #isBehindGap = false;
@@ -58,7 +60,7 @@ export class Submission {
         return this.buildResult(await this.awaitVerdict(timeoutMillis));
     }
     get isDeclined() {
-        return this.#declineCode !== "";
+        return this.#isUnpayable;
     }
     async awaitVerdict(timeoutMillis = this.options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS) {
         const { paymentId, context: { ranking }, options: { signal, onNotice } } = this;
@@ -141,7 +143,7 @@ export class Submission {
             const response = await this.#postBody(gateway, voidBody, limitMillis, signal, restartTimeout, isLowPriority);
             if ("kind" in response)
                 return response;
-            this.hooks.onClaim?.(gateway, response.isFromGateway || response.status === 429 ? undefined : "unreachable");
+            this.hooks.onClaim?.(gateway, response.body.code === KEY_RECORD_DENIED_CODE ? "denied" : response.isFromGateway || response.status === 429 ? undefined : "unreachable");
             if (this.hooks.observedSubject)
                 return classifyStatus(response);
             const { status, body } = response;
@@ -189,6 +191,7 @@ export class Submission {
     }
     #recordDecline(response, gateway, code) {
         this.#decliners.add(gateway);
+        this.#isUnpayable ||= UNPAYABLE_CODES.includes(code);
         if (code === "expired")
             this.#recordClock(response);
         if (this.#declineCode)

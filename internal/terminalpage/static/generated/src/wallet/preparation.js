@@ -27,7 +27,8 @@ export class Preparation {
     }
     get isRequestExpired() { return isExpired(this.m.nowMillis, this.start.request.expiresAt); }
     get hasCurrentProof() { return this.m.account.currentProofCount > this.#initialProofCount; }
-    get lacksCheckpoint() { return this.#needsCheckpoint && this.hasCurrentProof; }
+    get lacksCheckpoint() { return this.#needsCheckpoint && (this.hasCurrentProof || this.#hasAccountClaim); }
+    get #hasAccountClaim() { return this.#hasRead && this.m.account.latestRead.hasClaim; }
     get #needsSequence() { return !this.existing && !this.isRanged; }
     get #needsProof() { return this.#needsSequence || this.#needsCheckpoint; }
     get #paymentLastEpoch() { return this.existing?.lastEpoch ?? this.lastEpoch; }
@@ -151,7 +152,7 @@ export class Preparation {
         if (this.#needsSequence && this.#hasRead)
             this.#proveDoubtfulSequence();
         if (this.#needsCheckpoint)
-            startProof(m, { minCheckpoint: this.#paymentLastEpoch - MAX_LIFETIME_EPOCHS });
+            startProof(m, { minCheckpoint: this.#paymentLastEpoch - MAX_LIFETIME_EPOCHS, ...(this.#hasAccountClaim && { timeoutMillis: CERTIFICATION_TIMEOUT_MILLIS }) });
         if (this.existing)
             return undefined;
         const epoch = Math.max(m.counters.provenCheckpoint, m.hasExactPayment ? 0 : this.lastEpoch);

@@ -77,11 +77,14 @@ export class Purchase {
     }
     #advanceSearch() {
         const { m, start } = this;
-        if (this.#search || !isSearchable(start.request))
+        if (this.#search || start.isConfirmedUnpaid || !isSearchable(start.request))
             return this.#search === "running";
         this.#search = "running";
         m.actions.tasks.push({ kind: "searchAmount", id: ++m.lastTaskId, timeoutMillis: QUERY_TIMEOUT_MILLIS, request: start.request });
-        m.searches.set(m.lastTaskId, (amount) => ([this.#search, start.request] = amount ? ["paid", { ...start.request, amount }] : ["unpaid", start.request]));
+        m.searches.set(m.lastTaskId, ({ paidAmount, isAnswered }) => {
+            this.#search = paidAmount ? "paid" : isAnswered ? "unpaid" : "unanswered";
+            start.request = { ...start.request, amount: paidAmount ?? start.request.amount };
+        });
         return true;
     }
     #cancelPayment(sale) {
@@ -146,6 +149,8 @@ export class Purchase {
             return failCall("sequenceUnknown");
         if (preparation.lacksCheckpoint)
             return failCall("distantLastEpoch");
+        if (this.#search === "unanswered")
+            return failCall("amountUnconfirmed");
         if (this.#needsConfirmation())
             return failCall("unconfirmed");
         const hasUnexplainedSpend = counters.spentCount > counters.explainedCount;

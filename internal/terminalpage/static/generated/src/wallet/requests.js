@@ -1,10 +1,11 @@
 import { queryCertifiedAccount } from "../account.js";
+import { decodeAddress } from "../address.js";
 import { CheckpointReader, POLL_INTERVAL_MILLIS } from "../checkpoint.js";
-import { OutcomeUnknownError } from "../errors.js";
+import { DeclinedError, OutcomeUnknownError, RefusedError } from "../errors.js";
 import { fetchJson, getBody, runWithTimeout, waitMillis } from "../http.js";
 import { ZERO_REFERENCE, acceptsAmount, computePaymentId, computeRequestKey, computeSpendId } from "../payment.js";
 import { QUERY_FANOUT } from "../query.js";
-import { Submission } from "../submission.js";
+import { KEY_RECORD_DENIED_CODE, Submission } from "../submission.js";
 import { parseUint64 } from "../values.js";
 import { formatAuthorizedVoid } from "../void.js";
 import { findProvenPayment } from "../wait_request.js";
@@ -14,6 +15,7 @@ import { QUERY_TIMEOUT_MILLIS } from "./state.js";
 const MAX_ACCOUNT_AGE_MILLIS = 1000;
 const ARCHIVE_TIMEOUT_MILLIS = 1500;
 const MAX_QUERY_GATEWAY_COUNT = 16;
+const isKeyRecord = (address) => new TextDecoder().decode(decodeAddress(address).subarray(0, 7)) === "voltra/";
 export function describeUnknown(task, error) {
     return {
         settlement: { payment: task.signed, error },
@@ -72,27 +74,28 @@ export class WalletRequests {
             const askGateway = async (gateway) => {
                 const paid = await findProvenPayment(this.context, request, gateway, isSought, signal);
                 if (paid || ++emptyCount === this.#confirmingCount)
-                    return resolve(paid?.payment.amount);
-                void waitMillis(MAX_ACCOUNT_AGE_MILLIS / 2, signal).then(() => resolve(undefined));
+                    return resolve({ paidAmount: paid?.payment.amount, isAnswered: true });
+                void waitMillis(MAX_ACCOUNT_AGE_MILLIS / 2, signal).then(() => resolve({ isAnswered: true }));
             };
-            void Promise.allSettled(this.context.ranking.gateways.slice(0, QUERY_FANOUT).map(askGateway)).then(() => resolve(undefined));
+            void Promise.allSettled(this.context.ranking.gateways.slice(0, QUERY_FANOUT).map(askGateway)).then(() => resolve({ isAnswered: emptyCount > 0 }));
         }));
     }
     async proveAccount({ minSequence, minCheckpoint, timeoutMillis }, signal) {
         let proven = { nextSequence: 0, checkpoint: 0, isCurrent: false };
-        for (; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
-            const account = await queryCertifiedAccount(this.createReader(timeoutMillis, signal), this.key.address, proven.checkpoint + 1).catch(() => undefined);
+        for (let nextCheckpoint = 1; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
+            const account = await queryCertifiedAccount(this.createReader(timeoutMillis, signal), this.key.address, nextCheckpoint).catch(() => undefined);
             if (!account?.isVerified)
                 continue;
             proven = { nextSequence: Number(account.nextSequence), checkpoint: account.checkpoint.number, isCurrent: account.hasCurrentCheckpoint === true };
             if (proven.nextSequence >= minSequence && proven.checkpoint >= minCheckpoint)
                 break;
+            nextCheckpoint = Math.max(proven.checkpoint + 1, minCheckpoint);
         }
         return proven;
     }
     async runPaymentTask(task, signal) {
         const { signed } = task;
-        const paidAmount = task.checksAmount ? await this.findPaidAmount(getRecordRequest({ signed, hasChosenAmount: true }), signal) : undefined;
+        const paidAmount = task.checksAmount ? (await this.findPaidAmount(getRecordRequest({ signed, hasChosenAmount: true }), signal)).paidAmount : undefined;
         const kind = paidAmount !== undefined && paidAmount !== signed.amount ? "cancel" : task.kind;
         const paymentId = await computePaymentId(this.context.network.id, signed);
         if (task.graceMillis > 0) {
@@ -113,7 +116,15 @@ export class WalletRequests {
             return this.#awaitOutcome(task, paymentId, [...endsAt, "pending"], signal, { observedSubject: "payment" });
         if (kind === "observeVoid")
             return this.#awaitOutcome(task, await this.#computeVoidId(signed), endsAt, signal, { observedSubject: "void" });
-        return this.#awaitOutcome(task, paymentId, endsAt, signal, { expiryVoidBody: voidBody }, kind === "cancel" ? voidBody : undefined);
+        if (kind === "submit" && isKeyRecord(signed.payee))
+            endsAt.push("denied");
+        const result = await this.#awaitOutcome(task, paymentId, endsAt, signal, { expiryVoidBody: voidBody }, kind === "cancel" ? voidBody : undefined);
+        return result.isDenied ? this.#cancelKeyRecord(task, signal) : result;
+    }
+    async #cancelKeyRecord(task, signal) {
+        const { settlement, ended } = await this.runPaymentTask({ ...task, kind: "cancel", checksAmount: false }, signal);
+        const { payment, error } = settlement;
+        return { ended, settlement: error instanceof RefusedError ? { payment, error: new DeclinedError(error.paymentId, KEY_RECORD_DENIED_CODE, error.reason) } : settlement };
     }
     async #computeVoidId(signed) {
         const { payer, sequence, expiresAt, ranged } = signed;
@@ -123,13 +134,15 @@ export class WalletRequests {
     #awaitOutcome(task, id, endsAt, outerSignal, hooks, cancellationBody) {
         const [claims, exhaustion, { signed }] = [new Map(), new AbortController(), task];
         const countClaims = (selected) => [...claims.values()].filter((claim) => claim && selected.includes(claim)).length;
+        const hasDenial = () => endsAt.includes("denied") && countClaims(["denied"]) > 0;
         return runWithTimeout(Infinity, outerSignal, async (signal) => {
             const onClaim = (gateway, claim) => {
                 claims.set(gateway, claim);
                 const isPendingConfirmed = endsAt.includes("pending") && countClaims(["pending"]) >= this.#confirmingCount;
                 if (isPendingConfirmed || countClaims(endsAt) >= Math.min(this.context.ranking.gateways.length, MAX_QUERY_GATEWAY_COUNT))
                     exhaustion.abort();
-                if (endsAt.includes("unreachable") && countClaims(["forgotten"]) >= this.#confirmingCount)
+                const isDenialConfirmed = hasDenial() && countClaims(["denied", "unreachable"]) >= this.#confirmingCount;
+                if (isDenialConfirmed || (endsAt.includes("unreachable") && countClaims(["forgotten"]) >= this.#confirmingCount))
                     void waitMillis(ARCHIVE_TIMEOUT_MILLIS, signal).then(() => exhaustion.abort());
             };
             const options = { signal: AbortSignal.any([signal, exhaustion.signal]), timeoutMillis: Infinity };
@@ -144,7 +157,8 @@ export class WalletRequests {
             else {
                 [ended.isForgotten, ended.isDeclined] = [countClaims(["forgotten"]) > 0 && countClaims(["pending"]) === 0, submission.isDeclined];
             }
-            return { settlement, ended, isExhausted: exhaustion.signal.aborted };
+            const isExhausted = exhaustion.signal.aborted;
+            return { settlement, ended, isExhausted, isDenied: isExhausted && ended.status === "pending" && hasDenial() && countClaims(["pending"]) === 0 };
         });
     }
 }

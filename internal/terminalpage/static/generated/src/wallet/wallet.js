@@ -107,7 +107,7 @@ export class Wallet {
         const fenceReference = encodeHex(crypto.getRandomValues(new Uint8Array(16)));
         let purchase = { type: "purchase", request: normalizeRequest(request), fenceReference, isHandOver, isConfirmedUnpaid: false, confirmedSubmitted: [] };
         return this.#runCall((call) => ({ ...purchase, call, nonce: crypto.getRandomValues(new Uint16Array(1))[0] }), options, async ({ failure, uncancelled = [] }) => {
-            if (failure === "unconfirmed" && (await this.options.confirmUnpaid?.(request)) === true)
+            if ((failure === "unconfirmed" || failure === "amountUnconfirmed") && (await this.options.confirmUnpaid?.(request)) === true)
                 purchase = { ...purchase, isConfirmedUnpaid: true };
             else if (failure === "submissionUnconfirmed" && (await this.options.confirmSubmitted?.(uncancelled.map(({ signed }) => signed))) === true) {
                 purchase = { ...purchase, confirmedSubmitted: [...purchase.confirmedSubmitted, ...uncancelled.map(({ paymentId }) => paymentId)] };
