@@ -46,7 +46,9 @@ directory, whose newest image is then used; its validator can keep running.
 The command checks that a quorum of the validators certified the snapshot root,
 that every account matches that root, that no balance is negative, and that the balances
 add up to the total supply of the genesis. It exits with code 5 if a check fails.
-If the validators have changed, it verifies those changes from ../membership beside the image.`,
+If the validators have changed, it verifies those changes from the directory membership of
+the data directory. Put a copy of that beside a copied image, like the file keys.
+Without it, the command cannot decide, and exits with code 1.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			network, err := flags.loadGenesis()
@@ -62,11 +64,14 @@ If the validators have changed, it verifies those changes from ../membership bes
 				return err
 			}
 			history := membership.NewHistory(network)
-			if err := changefile.ImportHistory(history, filepath.Join(path, "..", ".."), func(*membership.Change) error { return nil }); err != nil {
+			changesParent := findChangesParent(path)
+			if err := changefile.ImportHistory(history, changesParent, func(*membership.Change) error { return nil }); err != nil {
 				return cli.ExitError{Code: cli.ExitVerificationFailed, Err: err}
 			}
 			header, err := imagefile.Verify(vfs.Default, path, network, history, accounts)
-			if errors.Is(err, disk.ErrDamaged) || errors.Is(err, imagefile.ErrNotCertified) {
+			if errors.Is(err, imagefile.ErrUnknownConfiguration) {
+				return fmt.Errorf("%s names validators that no verified change proves: %s", path, changefile.DescribeMissingFile(history, changesParent))
+			} else if errors.Is(err, disk.ErrDamaged) || errors.Is(err, imagefile.ErrNotCertified) {
 				return cli.ExitError{Code: cli.ExitVerificationFailed, Err: fmt.Errorf("verification of %s failed: %w", path, err)}
 			} else if err != nil {
 				return err
@@ -81,6 +86,17 @@ If the validators have changed, it verifies those changes from ../membership bes
 	flags.addNetworkFlags(command)
 	command.Flags().StringVar(&cacheDirectory, "cache-directory", "", "directory of the indexes that are derived from the genesis (default: the user's cache directory)")
 	return command
+}
+
+// findChangesParent returns the directory of an image, or the data directory above it if only that has changes.
+func findChangesParent(imagePath string) string {
+	directory := filepath.Dir(imagePath)
+	for _, parent := range []string{directory, filepath.Join(directory, "..")} {
+		if _, err := os.Stat(filepath.Join(parent, changefile.DirectoryName)); err == nil {
+			return parent
+		}
+	}
+	return directory
 }
 
 // loadGenesis returns the genesis that the flags select.

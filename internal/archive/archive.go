@@ -32,6 +32,7 @@ import (
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/statement"
+	"voltra.dev/voltra/internal/storage/changefile"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -87,13 +88,12 @@ type view struct {
 
 // Archive is the database of one directory. Queries are safe for concurrent use with each other, with one Follow and with one Repair.
 type Archive struct {
-	options    Options
-	sizes      fileSizes
-	index      *runindex.Index
-	database   *pebble.DB
-	membership *membership.History
-	// savedConfiguration is the number of the last change in the archive's directory.
-	savedConfiguration atomic.Uint64
+	options     Options
+	sizes       fileSizes
+	index       *runindex.Index
+	database    *pebble.DB
+	membership  *membership.History
+	changeFiles *changefile.Repairer
 	// isReadOnly is set if the disk was full at Open.
 	isReadOnly  atomic.Bool
 	isOpen      atomic.Bool
@@ -138,6 +138,7 @@ func New(options Options) *Archive {
 	}
 	archive := &Archive{options: options, confirmations: newConfirmations()}
 	archive.membership = cmp.Or(options.Membership, membership.NewHistory(options.Genesis))
+	archive.changeFiles = &changefile.Repairer{Parent: options.Directory, History: archive.membership, Logger: options.Logger}
 	archive.sizes, archive.openReaders = defaultFileSizes, semaphore.NewWeighted(maxOpenReaders)
 	archive.readWarningLimiter.Interval = time.Minute
 	archive.files = monitoredFS{FS: options.FS, onFault: archive.reportFault, stalledReadCount: new(atomic.Int64)}

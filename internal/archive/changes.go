@@ -3,17 +3,23 @@ package archive
 import (
 	"fmt"
 
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/storage/changefile"
 )
 
-// A restore needs the changes of the membership, also if every data directory is lost. So the archive stores each one before its boundary.
+// A restore needs the changes of the membership, also if every data directory is lost. So the archive stores each one before its boundary,
+// and keeps checking the files.
 
-// saveChanges precedes each checkpoint and image. After a failure, the next one tries again.
-func (a *Archive) saveChanges() {
-	if number := a.membership.GetLatest().Number; number != a.savedConfiguration.Load() && changefile.SaveHistory(a.options.Directory, a.membership) == nil {
-		a.savedConfiguration.Store(number)
+// checkChanges returns an error while the membership lacks a change before the newest archived checkpoint. A peer can still supply that.
+func (a *Archive) checkChanges(current *view) error {
+	var header *ledger.Header
+	if current.keys != nil {
+		header = current.keys.GetHeader()
+	} else if header, _ = a.readHeader(current.getNewestSpan().last); header == nil {
+		return nil // The restore of that snapshot reports the cause.
 	}
+	return changefile.CheckHistory(a.membership, a.options.Directory, header.Number, header.ConfigurationRoot)
 }
 
 // importChanges extends the membership by the verified changes up to checkpoint lastNumber, the archive's newest. It deletes the later ones:

@@ -82,6 +82,15 @@ func (a *Archive) advanceState(source Source) (hasAdvanced bool, err error) {
 	if err := a.compareHistory(source, current.spans); err != nil {
 		return false, err
 	}
+	if a.membership.GetLatest().Number > 0 && a.canWrite() {
+		if err := a.changeFiles.RepairFiles(); err != nil {
+			return false, err
+		}
+	}
+	if err := a.checkChanges(current); err != nil {
+		a.readWarningLimiter.Do(func() { a.options.Logger.Warn("archiving waits for a peer to supply a change", "error", err) })
+		return false, nil
+	}
 	newest := current.getNewestSpan()
 	last := newest.last
 	if current.keys == nil {
@@ -127,7 +136,9 @@ func (a *Archive) startSpan(source Source, minNumber uint64) (isStarted bool, er
 			a.options.Logger.Warn("the archive cannot start from an image", "checkpoint", number, "error", err)
 			continue
 		}
-		a.saveChanges()
+		if err := a.changeFiles.RepairFiles(); err != nil {
+			return false, err
+		}
 		if err := a.writeFirstSnapshot(state, descriptor); err != nil {
 			return false, err
 		}
@@ -139,7 +150,9 @@ func (a *Archive) startSpan(source Source, minNumber uint64) (isStarted bool, er
 
 // applyCheckpoint applies verified to the state that precedes it, and archives it.
 func (a *Archive) applyCheckpoint(state *ledger.State, verified *verifiedCheckpoint) error {
-	a.saveChanges()
+	if err := a.changeFiles.RepairFiles(); err != nil {
+		return err
+	}
 	if a.isImageNumber(state.GetHeader().Number) {
 		if err := a.writeExtraChunks(state); err != nil {
 			return err

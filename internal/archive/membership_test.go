@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -67,4 +69,42 @@ func TestExtractsAndRestoresCrossABoundary(t *testing.T) {
 	require.NotEmpty(t, late.GetHealth().Gaps)
 	require.NoError(t, late.FillGaps(t.Context(), peerFunc(complete.ReadExtract)))
 	require.Empty(t, late.GetHealth().Gaps)
+}
+
+// KB1409: the data directory is lost too, so only a peer has the change.
+func TestDamagedChangeIsNamedUntilAPeerSuppliesIt(t *testing.T) {
+	chain := storagetest.NewChain(t, storagetest.Options{ValidatorCount: 6, WalletCount: 40, PaymentCount: 4}, 2)
+	chain.RemoveValidator(t)
+	lastNumber, files, directory := chain.State.GetHeader().Number, vfs.NewMem(), t.TempDir()
+	written := openArchive(t, chain, files, directory)
+	written.archiveThrough(t, lastNumber-1)
+	written.close()
+	path := filepath.Join(directory, changefile.DirectoryName, "1.change")
+	original, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(path, 100))
+
+	history, source := membership.NewHistory(chain.Genesis), &chainSource{chain: chain, storedNumber: lastNumber}
+	damaged := New(Options{Directory: directory, Genesis: chain.Genesis, Membership: history, Accounts: chain.Accounts, FS: files})
+	require.NoError(t, damaged.Open())
+	defer func() { require.NoError(t, damaged.Close()) }()
+	require.NoError(t, damaged.CatchUp(t.Context(), source))
+	require.ErrorContains(t, damaged.RestoreDirectory(t.Context(), chain.GetOptions(storagetest.NewFormattedFiles(t))), path)
+
+	require.NoError(t, history.AppendChange(chain.Membership.GetChange(1), func(*membership.Change) error { return nil }))
+	require.NoError(t, damaged.CatchUp(t.Context(), source))
+	require.Equal(t, lastNumber, damaged.GetHealth().LastCheckpoint)
+	repaired, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, original, repaired)
+}
+
+func TestUnwritableChangeStopsTheArchiveBeforeItsBoundary(t *testing.T) {
+	chain := storagetest.NewChain(t, storagetest.Options{ValidatorCount: 6, WalletCount: 40, PaymentCount: 4}, 2)
+	chain.RemoveValidator(t)
+	directory := t.TempDir()
+	opened, path := openArchive(t, chain, vfs.NewMem(), directory), filepath.Join(directory, changefile.DirectoryName, "1.change")
+	require.NoError(t, os.MkdirAll(filepath.Join(path, "child"), 0o700))
+	require.ErrorContains(t, opened.CatchUp(t.Context(), &chainSource{chain: chain, storedNumber: chain.State.GetHeader().Number}), path)
+	require.Less(t, opened.GetHealth().LastCheckpoint, chain.Membership.GetLatest().FirstEpoch-1)
 }

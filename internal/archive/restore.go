@@ -17,7 +17,7 @@ var ErrUnproven = errors.New("an earlier release has archived it without its bat
 // It must not run concurrently with Follow or Repair. After an interruption, another call continues.
 func (a *Archive) RestoreDirectory(ctx context.Context, options storage.Options) error {
 	newest := a.view.Load().getNewestSpan()
-	if err := a.checkProven(newest); err != nil {
+	if err := errors.Join(a.checkChanges(a.view.Load()), a.checkProven(newest)); err != nil {
 		return err
 	}
 	base, err := a.findReplayBase(newest)

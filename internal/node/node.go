@@ -147,6 +147,7 @@ func runWithIdentity(ctx context.Context, options Options) (err error) {
 	n.startView(ctx, n.Membership.GetLatest())
 	go n.followPeers(ctx, fail)
 	go n.followJoinURLs(ctx)
+	go n.repairChangeFiles(ctx)
 	stopServers, err := n.startServers(fail)
 	if err != nil {
 		return err

@@ -184,6 +184,8 @@ func (s *Supervisor) describeObserver() Status {
 	case s.awaitsVersion():
 		status.Detail = fmt.Sprintf("configuration %d uses wire version %d, and this binary supports %s; run the previous release unless the network has activated one of those",
 			number, s.scope.members.ProtocolVersion, s.config.Versions)
+	case state.Current.Number > number:
+		status.State, status.Detail = StateSyncing, fmt.Sprintf("membership/%d.change of the data directory is missing or damaged, and no peer has supplied it yet", number+1)
 	case state.Current.Number != number || status.HighestCertificate > status.Checkpoint+reads.MaxCertificateLag:
 		status.State = StateSyncing
 		status.Detail = fmt.Sprintf("catching up from checkpoint %d in configuration %d to certificate %d in configuration %d",

@@ -127,13 +127,3 @@ func ImportHistory(history *membership.History, parent string, saveChange func(*
 		return saveChange(change)
 	})
 }
-
-// SaveHistory stores the changes of history that have no file below parent.
-func SaveHistory(parent string, history *membership.History) (err error) {
-	for number := uint64(1); number <= history.GetLatest().Number && err == nil; number++ {
-		if _, statError := os.Stat(getPath(parent, number)); statError != nil {
-			err = SaveChange(parent, history.GetChange(number))
-		}
-	}
-	return err
-}
