@@ -37,7 +37,7 @@ func (p *Payment) Validate() error {
 		return &FieldError{"amount", errors.New("is 0, expected at least 1")}
 	}
 	if p.ExpiresAt > MaxExpiresAt {
-		return &FieldError{"expires_at", fmt.Errorf("is %d Unix seconds, expected at most %d", p.ExpiresAt, MaxExpiresAt)}
+		return &FieldError{"expires_at", fmt.Errorf("is %d Unix seconds, expected at most %d", p.ExpiresAt, uint64(MaxExpiresAt))}
 	}
 	return p.ValidateKind()
 }

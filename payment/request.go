@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -111,6 +112,10 @@ func ParseRequest(uri string) (Request, error) {
 	return request, nil
 }
 
+// queryLiterals matches an escape, or a character that stands for itself in a request and not for url.ParseQuery.
+// RFC 3986 gives "+" and ";" no special meaning, and a time offset contains "+".
+var queryLiterals = regexp.MustCompile(`%[[:xdigit:]]{2}|[%+;]`)
+
 func parseRequest(uri string) (request Request, err error) {
 	scheme, rest, _ := strings.Cut(uri, ":")
 	if !strings.EqualFold(scheme, RequestScheme) {
@@ -120,8 +125,12 @@ func parseRequest(uri string) (request Request, err error) {
 	if request.Payee, err = ParseAddress(address); err != nil {
 		return request, &FieldError{"payee", err}
 	}
-	// RFC 3986 gives "+" no special meaning, and a time offset contains it.
-	values, err := url.ParseQuery(strings.ReplaceAll(query, "+", "%2B"))
+	values, err := url.ParseQuery(queryLiterals.ReplaceAllStringFunc(query, func(match string) string {
+		if len(match) > 1 {
+			return match
+		}
+		return url.QueryEscape(match)
+	}))
 	if err != nil {
 		return request, err
 	}

@@ -84,7 +84,7 @@ func (r Rules) DecodeBatch(sealed *Sealed, keys Authorities) (*Batch, error) {
 			return nil, fmt.Errorf("batch settles more than %d requests", r.MaxBatchRecords)
 		}
 		if packed.ExpiresAt > payment.MaxExpiresAt {
-			return nil, fmt.Errorf("payment %d has expires_at %d, expected at most %d", index, packed.ExpiresAt, payment.MaxExpiresAt)
+			return nil, fmt.Errorf("payment %d has expires_at %d, expected at most %d", index, packed.ExpiresAt, uint64(payment.MaxExpiresAt))
 		}
 	}
 	if err := r.checkBatchAuthority(batch, keys); err != nil {

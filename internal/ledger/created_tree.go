@@ -58,7 +58,7 @@ func (c *createdKeys) hashChunk(chunk int, keys [][32]byte) protocol.Hash {
 // computeSlot returns a key or a hash of the tree of the first keyCount keys, or zero beyond its end.
 func (c *createdKeys) computeSlot(level, index, keyCount int) [32]byte {
 	switch {
-	case index<<(3*level) >= keyCount:
+	case int64(index)<<(3*level) >= int64(keyCount):
 		return [32]byte{}
 	case level == 0:
 		return c.getKey(uint32(index))

@@ -64,7 +64,7 @@ func DecodeBinaryPage(encoded []byte) (*Page, error) {
 		reader.ReadInto(id[:])
 		entry := NewEntry(id, reader.ReadUvarint(), &fields)
 		entry.Time = convertMillis(reader.ReadUvarint())
-		entry.Proof = &EntryProof{LeafIndex: uint32(reader.ReadInt(math.MaxUint32)), Path: make([]payment.Hash, reader.ReadInt(maxPathLength))}
+		entry.Proof = &EntryProof{LeafIndex: uint32(reader.ReadInt(min(math.MaxUint32, math.MaxInt))), Path: make([]payment.Hash, reader.ReadInt(maxPathLength))}
 		path := entry.Proof.Path
 		sharedCount := reader.ReadInt(min(len(path), len(previousPath)))
 		for height := range len(path) - sharedCount {
