@@ -21,9 +21,10 @@ import (
 type saleTrace struct {
 	Name string
 	Sale struct {
-		Amount, Start uint64
-		MinAmount     uint64 `json:"min_amount"`
-		IsReusable    bool   `json:"reusable"`
+		Amount, Start   uint64
+		MinAmount       uint64 `json:"min_amount"`
+		ClockLeadMillis int64  `json:"clock_lead_ms"`
+		IsReusable      bool   `json:"reusable"`
 	}
 	IgnoresMinAmount bool `json:"ignores_min_amount"`
 	Payments         []struct {
@@ -103,7 +104,7 @@ func TestEveryCallDecidesASaleAsTheSharedTracesDo(t *testing.T) {
 				}
 				sale, actual := ExpectRequest(request), map[string]string{}
 				if trace.Sale.Start != 0 {
-					sale = sale.WithStart(SaleStart{Checkpoint: trace.Sale.Start, BeganAt: time.Now()})
+					sale = sale.WithStart(SaleStart{Checkpoint: trace.Sale.Start, BeganAt: time.Now().Add(time.Duration(trace.Sale.ClockLeadMillis) * time.Millisecond)})
 				}
 				for call := range trace.Expected {
 					switch c := f.newClient(t, gateway); call {

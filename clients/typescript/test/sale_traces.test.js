@@ -44,9 +44,9 @@ for (const trace of traces) {
   test(trace.name, async (context) => {
     const { gateway, signed } = await buildGateway(trace);
     const gateways = await startGateways(context, [gateway]);
-    const { amount, min_amount, reusable, start } = trace.sale;
+    const { amount, min_amount, reusable, start, clock_lead_ms = 0 } = trace.sale;
     const request = { ...sale, amount: BigInt(amount), minAmount: min_amount && BigInt(min_amount), isReusable: reusable, expiresAt: 1 };
-    const options = { timeoutMillis: 60_000, start: start && { checkpoint: start, beganAtMillis: Date.now() } };
+    const options = { timeoutMillis: 60_000, start: start && { checkpoint: start, beganAtMillis: Date.now() + clock_lead_ms } };
     // A wait without a payment ends once it has examined the last one.
     const controller = new AbortController();
     const onUnmatched = ({ payment }) => payment.sequence === signed.sequence && controller.abort();

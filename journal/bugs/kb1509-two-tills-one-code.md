@@ -1,0 +1,17 @@
+# KB1509: two tills with one printed code both accept one payment
+
+**Open.** **Found by** a model auditor, and shown by a model tester on real processes. Both tills began a sale, one customer paid, and both exited 0.
+
+**Cause.** A payment names its request and no till.
+
+**No till can fix it alone.** Two tills with the same request and starts receive the same proofs, and each receives what it would receive alone. A till that is alone must accept, so both accept.
+Something that both can write must therefore choose one. Even that cannot know at which till the customer stands, so it would give half of such sales to the wrong till.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| A file of accepted IDs | It covers only tills on one host |
+| A gateway gives the payment to the first wait | Tills ask different gateways, and anyone who can read the code could take the sale from the real till |
+| The till claims the payment on the ledger | It needs a key and a second payment for each sale, and still chooses the till at random |
+| A reference for each till | It works, and is what the manual directs. The printed code itself must differ, which no software at the till can check |
+
+**Test.** Expected to fail: `TestOnePaymentPaysOnlyOneOfTwoTills`.
