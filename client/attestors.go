@@ -69,7 +69,7 @@ func (c *Client) verifyAttestations(ctx context.Context, attestors attestorOrder
 		if err := state.Load().CheckExpiry(time.Now()); err != nil {
 			return err
 		}
-		_, _ = c.fetchHeader(ctx, nil) // The state has the result, also that of a concurrent call.
+		c.confirmValidators(ctx)
 		if !state.Load().AcceptsAttestations(time.Now()) {
 			return fmt.Errorf("no checkpoint of the last %.0f days confirms the validators%s", trust.AttestationPeriod.Hours()/24, c.checks.describeClock())
 		}

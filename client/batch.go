@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +10,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"voltra.dev/voltra/internal/failover"
 	"voltra.dev/voltra/payment"
@@ -42,50 +41,91 @@ type BatchResult struct {
 
 // SubmitBatch is Submit for any number of payments, in any order, at a fraction of the cost. The result has one element for each
 // entry, at the same index. A payment that fails affects only the later sequence numbers of its payer.
+// An unfunded payment is refused only once the entries that pay its payer have their results; of two that wait for each other, the first is.
 //
 // Up to 64 payments share a request, and up to 32 requests are open. Without a deadline of ctx, each gets Config.Timeout.
-// Config.OnDeclined and Config.OnContested are called, concurrently, only for the payments that a gateway declines.
+// Config.OnDeclined and Config.OnContested are called, concurrently, only for the payments that a gateway declines or reports behind a gap.
 func (c *Client) SubmitBatch(ctx context.Context, entries []BatchEntry) []BatchResult {
 	results := make([]BatchResult, len(entries))
-	members := make([]*groupMember, 0, len(entries))
+	payments := make([]*batchPayment, 0, len(entries))
 	for index, entry := range entries {
-		member := &groupMember{submission: c.newSubmission(entry.Signed), output: &results[index]}
-		member.sale = entry.Expected
-		if err := member.checkSale(); err != nil {
-			results[index] = BatchResult{member.result, err}
+		added := &batchPayment{submission: c.newSubmission(entry.Signed), output: &results[index]}
+		added.sale = entry.Expected
+		if err := added.checkSale(); err != nil {
+			results[index] = BatchResult{added.result, err}
 		} else {
-			members = append(members, member)
+			payments = append(payments, added)
 		}
 	}
-	slices.SortStableFunc(members, func(first, second *groupMember) int {
-		return payment.CompareBySequence(&first.signed.Payment, &second.signed.Payment)
-	})
 	groupSize := smallProofGroupSize
 	if c.config.Network.getValidatorCount() > maxSmallValidatorCount && !c.config.TrustGateways {
 		groupSize = largeProofGroupSize
 	}
-	var groups errgroup.Group
-	groups.SetLimit(maxConcurrentGroups)
-	for part := range slices.Chunk(members, groupSize) {
-		groups.Go(func() error {
-			c.submitGroup(ctx, part)
-			return nil
-		})
-	}
-	_ = groups.Wait() // Each result has its own error.
+	call := &batchCall{client: c, ctx: ctx, schedule: newBatchSchedule(payments), changed: sync.NewCond(&c.mutex), aloneSlots: make(chan struct{}, maxConcurrentGroups*groupSize)}
+	call.dispatchGroups(groupSize)
+	call.running.Wait()
 	return results
 }
 
+// batchCall is one call of SubmitBatch.
+type batchCall struct {
+	client  *Client
+	ctx     context.Context
+	running sync.WaitGroup
+	// aloneSlots bounds the payments that have submissions of their own.
+	aloneSlots chan struct{}
+
+	// client.mutex guards the following fields.
+	changed    *sync.Cond
+	schedule   *batchSchedule
+	groupCount int
+}
+
+// dispatchGroups returns once each payment is settled.
+func (b *batchCall) dispatchGroups(groupSize int) {
+	b.client.mutex.Lock()
+	defer b.client.mutex.Unlock()
+	for b.schedule.unsettledCount > 0 {
+		if b.groupCount == 0 && len(b.schedule.queue) == 0 {
+			b.schedule.enforceOrder()
+		}
+		if b.groupCount == maxConcurrentGroups || len(b.schedule.queue) == 0 {
+			b.changed.Wait()
+			continue
+		}
+		group, behindGap := b.schedule.takeGroup(groupSize)
+		for _, blocked := range behindGap {
+			*blocked.output = BatchResult{blocked.result, &OutcomeUnknownError{PaymentID: blocked.id, Cause: errBehindGap}}
+			b.schedule.settlePayment(blocked, true)
+		}
+		if len(group) > 0 {
+			b.groupCount++
+			b.running.Go(func() { b.submitGroup(group) })
+		}
+	}
+}
+
+// submitAlone gives a payment that has left its group a submission with its own timeout.
+func (b *batchCall) submitAlone(alone *batchPayment) {
+	b.aloneSlots <- struct{}{}
+	result, err := alone.awaitOutcome(b.ctx)
+	<-b.aloneSlots
+	*alone.output = alone.finishCall(b.ctx, result, err)
+	b.client.mutex.Lock()
+	defer b.client.mutex.Unlock()
+	b.schedule.settlePayment(alone, errors.Is(err, errBehindGap))
+	b.changed.Signal()
+}
+
 // paymentGroup holds payments that share their requests and one failover.Attempt. A payment leaves
-// it for a submission of its own if it needs a void, a receipt or a check of its signature.
+// it if it needs a void, a receipt or a check of its signature, or is blocked.
 //
 // A short overload rejects a few payments of almost every group. As failures, those answers would make the client hold back all retries,
 // for which other groups wait. So the first such answer of each gateway is a success, and the other payments get a new attempt.
 type paymentGroup struct {
-	// ctx bounds the submissions that leave, and endAttempt ends the attempts of the group.
-	ctx        context.Context
+	call *batchCall
+	// endAttempt ends the attempts of the group.
 	endAttempt context.CancelFunc
-	separated  sync.WaitGroup
 
 	// client.mutex guards the following fields. open holds the members without an outcome that have not left.
 	open            []*groupMember
@@ -93,23 +133,24 @@ type paymentGroup struct {
 	resumeDelay     time.Duration
 }
 
+// groupMember is a payment in one group. One that has left can join a later group.
 type groupMember struct {
-	*submission
-	output *BatchResult
+	*batchPayment
 	// client.mutex guards these two fields.
 	isClosed, hasLeft bool
 }
 
-func (c *Client) submitGroup(ctx context.Context, members []*groupMember) {
-	ctx, cancel := c.limitContext(ctx)
+func (b *batchCall) submitGroup(payments []*batchPayment) {
+	c := b.client
+	ctx, cancel := c.limitContext(b.ctx)
 	defer cancel()
 	attemptContext, endAttempt := context.WithCancel(ctx)
 	defer endAttempt()
-	group := &paymentGroup{ctx: ctx, endAttempt: endAttempt, open: slices.Clone(members)}
-	startTime := time.Now()
-	for _, member := range members {
-		member.startTime = startTime
+	members, startTime := make([]*groupMember, len(payments)), time.Now()
+	for index, added := range payments {
+		members[index], added.startTime = &groupMember{batchPayment: added}, cmp.Or(added.startTime, startTime)
 	}
+	group := &paymentGroup{call: b, endAttempt: endAttempt, open: slices.Clone(members)}
 	for {
 		leader := c.newSubmission(&members[0].signed)
 		leader.sale, leader.group = ExpectAnySale(), group
@@ -125,15 +166,17 @@ func (c *Client) submitGroup(ctx context.Context, members []*groupMember) {
 		if member.isClosed = true; errors.Is(member.cause, errNoAnswer) && ctx.Err() != nil && !errors.Is(ctx.Err(), context.DeadlineExceeded) {
 			member.cause = context.Cause(ctx)
 		}
+		b.schedule.settlePayment(member.batchPayment, false)
 	}
 	group.open = nil
+	b.groupCount--
+	b.changed.Signal()
 	c.mutex.Unlock()
 	for _, member := range members {
 		if !member.hasLeft {
 			*member.output = member.finishCall(ctx, member.result, member.getError())
 		}
 	}
-	group.separated.Wait()
 }
 
 // getResumeDelay reports whether the attempt of leader has succeeded for only some of the payments.
@@ -143,9 +186,9 @@ func (g *paymentGroup) getResumeDelay(leader *submission) (delay time.Duration, 
 	return g.resumeDelay, len(g.open) > 0 && leader.attempt != nil && leader.attempt.GetVerdict() == failover.VerdictVerified
 }
 
-func (m *groupMember) finishCall(ctx context.Context, result Result, err error) BatchResult {
+func (p *batchPayment) finishCall(ctx context.Context, result Result, err error) BatchResult {
 	if err == nil {
-		err = m.client.checkPaidWithTime(ctx, m.sale, &m.signed.Payment, &result)
+		err = p.client.checkPaidWithTime(ctx, p.sale, &p.signed.Payment, &result)
 	}
 	return BatchResult{result, err}
 }
@@ -179,7 +222,8 @@ func (g *paymentGroup) runRequest(ctx context.Context, leader *submission, reque
 			replies[index] = member.classifyResponse(ctx, attestors, member.id, lines[index])
 		}
 	}
-	g.recordReplies(leader, request, members, replies, err == nil)
+	failure, hasStatus := errors.AsType[*statusError](err) // One malformed payment fails the whole request.
+	g.recordReplies(leader, request, members, replies, err == nil || hasStatus && failure.Code == "malformed_payment")
 }
 
 func classifyProblem(line []byte) reply {
@@ -207,14 +251,21 @@ func (g *paymentGroup) recordReplies(leader *submission, request failover.Reques
 			continue
 		}
 		member.applyReply(now, request, result)
-		member.hasLeft = hasLines && kind != failover.AnswerVerified && kind != failover.AnswerUnavailable && (kind != failover.AnswerPending || result.response.IsForgotten)
-		if member.isClosed = member.hasLeft || kind == failover.AnswerVerified; member.hasLeft {
-			g.separated.Go(func() {
-				result, err := member.awaitOutcome(g.ctx)
-				*member.output = member.finishCall(g.ctx, result, err)
-			})
+		switch schedule := g.call.schedule; {
+		case kind == failover.AnswerVerified:
+			schedule.settlePayment(member.batchPayment, false)
+		case !hasLines || kind == failover.AnswerUnavailable:
+		case kind != failover.AnswerPending || result.response.IsForgotten:
+			member.hasLeft = true
+			schedule.separatePayment(member.batchPayment)
+		case result.response.IsBehindGap:
+			member.hasLeft = schedule.recordGap(member.batchPayment)
+		}
+		if member.isClosed = member.hasLeft || kind == failover.AnswerVerified; member.isAlone {
+			g.call.running.Go(func() { g.call.submitAlone(member.batchPayment) })
 		}
 	}
+	g.call.changed.Signal()
 	isPartial := answer.IsOverloaded && slices.ContainsFunc(replies, func(result reply) bool { return result.answer.Kind == failover.AnswerVerified })
 	if isPartial && answer.RetryAfter <= maxResumeDelay && !slices.Contains(g.partialGateways, request.Gateway) {
 		g.partialGateways, g.resumeDelay = append(g.partialGateways, request.Gateway), answer.RetryAfter

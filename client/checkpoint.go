@@ -41,7 +41,8 @@ type certifiedRoots struct {
 }
 
 type certifiedRoot struct {
-	fetchLock  chan struct{} // capacity 1
+	// fetchLocks maps the base URL of a gateway to a channel of capacity 1. A gateway that stalls holds up no download from another.
+	fetchLocks sync.Map
 	isVerified atomic.Bool
 }
 
@@ -52,7 +53,7 @@ func (r *certifiedRoots) getRoot(hash payment.Hash) *certifiedRoot {
 		if r.roots == nil || len(r.roots) == maxCachedRootCount {
 			r.roots = map[payment.Hash]*certifiedRoot{}
 		}
-		r.roots[hash] = &certifiedRoot{fetchLock: make(chan struct{}, 1)}
+		r.roots[hash] = &certifiedRoot{}
 	}
 	return r.roots[hash]
 }
@@ -75,6 +76,17 @@ func (c *Client) GetLatestCheckpoint(ctx context.Context) (payment.Checkpoint, e
 
 // fetchHeader returns the verified header of a checkpoint. A nil number selects the newest certified one.
 func (c *Client) fetchHeader(ctx context.Context, number *uint64) (*ledger.Header, error) {
+	return c.fetchHeaderUntil(ctx, number, func() bool { return false })
+}
+
+// confirmValidators returns at the first verified checkpoint with which the client accepts attestations again, or at the timeout.
+func (c *Client) confirmValidators(ctx context.Context) {
+	// The state has the result, also that of a concurrent call.
+	_, _ = c.fetchHeaderUntil(ctx, nil, func() bool { return c.config.Network.state.Load().AcceptsAttestations(time.Now()) })
+}
+
+// fetchHeaderUntil is fetchHeader, but asks no further gateway for a newer checkpoint once isSufficient holds.
+func (c *Client) fetchHeaderUntil(ctx context.Context, number *uint64, isSufficient func() bool) (*ledger.Header, error) {
 	name, fetchProof := "latest", awaitCertified[payment.CheckpointProof]
 	if number != nil {
 		name, fetchProof = strconv.FormatUint(*number, 10), fetchJSON[payment.CheckpointProof]
@@ -92,7 +104,11 @@ func (c *Client) fetchHeader(ctx context.Context, number *uint64) (*ledger.Heade
 				return nil, 0, err
 			case number == nil && header.Number < minNumber: // The next certificate is the first of the new validators.
 			case number == nil:
-				return header, rankHeader(header), c.certifyHeader(ctx, gateway, header)
+				rank, err := rankHeader(header), c.certifyHeader(ctx, gateway, header)
+				if isSufficient() {
+					rank = conclusiveRank
+				}
+				return header, rank, err
 			case header.Number != *number:
 				return nil, 0, fmt.Errorf("%w: header has number %d, expected %d", ErrUnproven, header.Number, *number)
 			default:
@@ -142,7 +158,8 @@ func (c *Client) certifyHeader(ctx context.Context, gateway string, header *ledg
 	if root.isVerified.Load() {
 		return nil
 	}
-	lock := root.fetchLock
+	stored, _ := root.fetchLocks.LoadOrStore(gateway, make(chan struct{}, 1))
+	lock := stored.(chan struct{})
 	if !c.allowsConcurrentProofs() { // Other gateways can name other checkpoints.
 		lock = c.downloadLock
 	}

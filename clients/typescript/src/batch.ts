@@ -1,5 +1,7 @@
 // Submits many payments in few requests. client/batch.go does the same.
 import { type Answer, Attempt } from "./attempt.js";
+import { BatchSchedule, type ScheduledPayment } from "./batch_schedule.js";
+import { OutcomeUnknownError } from "./errors.js";
 import { BATCH_PATH, type JsonResponse, MAX_BATCH_LINES, checkTimeout, waitMillis } from "./http.js";
 import { type Sale, type SignedPayment, checkSale, computePaymentId, formatPayment } from "./payment.js";
 import { checkStart } from "./sale_start.js";
@@ -15,11 +17,10 @@ const LARGE_PROOF_GROUP_SIZE = 16;
 const MAX_CONCURRENT_GROUPS = 32;
 /** The Retry-After of an overload that has lasted for a second. */
 const MAX_RESUME_DELAY_MILLIS = 500;
+const GAP_CODE = "earlier_payment_pending";
 const SEVERITIES = ["verified", "pending", "unavailable", "failed"];
 
-interface Member {
-  index: number;
-  signed: SignedPayment;
+interface Member extends ScheduledPayment {
   paymentId: string;
   submission: Submission;
   /** It is set once the payment has an outcome, or a submission of its own. */
@@ -28,79 +29,137 @@ interface Member {
 
 export async function submitBatch(context: SubmissionContext, entries: readonly BatchEntry[], options: BatchOptions): Promise<PromiseSettledResult<Result>[]> {
   checkTimeout(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS);
-  const results = new Array<PromiseSettledResult<Result>>(entries.length);
-  const members: Member[] = [];
-  for (const [index, { signed, sale, start }] of entries.entries()) {
+  const listed: (Member | { reason: unknown })[] = [];
+  for (const { signed, sale, start } of entries) {
     try {
       checkSale(signed, sale);
       checkStart(start, sale);
       const paymentId = await computePaymentId(context.network.id, signed);
-      members.push({ index, signed, paymentId, submission: new Submission(context, signed, paymentId, sale, start ? { ...options, start } : options) });
+      listed.push({ signed, paymentId, submission: new Submission(context, signed, paymentId, sale, start ? { ...options, start } : options) });
     } catch (reason) {
-      results[index] = { status: "rejected", reason };
+      listed.push({ reason });
     }
   }
-  members.sort((first, second) => Number(first.signed.sequence - second.signed.sequence));
-  const groupSize = context.trustGateways || context.network.validatorCount <= MAX_SMALL_VALIDATOR_COUNT ? MAX_BATCH_LINES : LARGE_PROOF_GROUP_SIZE;
-  await Promise.all(Array.from({ length: MAX_CONCURRENT_GROUPS }, async () => {
-    for (let group; (group = members.splice(0, groupSize)).length > 0; ) {
-      const settled = await new PaymentGroup(context, group, options).awaitResults();
-      for (const [offset, { index }] of group.entries()) results[index] = settled[offset]!;
-    }
-  }));
-  return results;
+  await new BatchCall(context, listed.filter((member) => "signed" in member), options).dispatchGroups();
+  return Promise.allSettled(listed.map((member) => ("signed" in member ? member.result! : Promise.reject(member.reason))));
 }
 
-/** Payments that share their requests and one Attempt. A payment leaves it for a submission of its own if it needs a void or a check of its signature. */
+class BatchCall {
+  readonly schedule: BatchSchedule<Member>;
+  readonly #groupSize: number;
+  /** The payments that have left their groups, and wait until fewer have submissions of their own. */
+  readonly #aloneQueue: Member[] = [];
+  #aloneCount = 0;
+  #groupCount = 0;
+  #signalChange = () => {};
+
+  constructor(readonly context: SubmissionContext, members: Member[], readonly options: BatchOptions) {
+    this.schedule = new BatchSchedule(members);
+    this.#groupSize = context.trustGateways || context.network.validatorCount <= MAX_SMALL_VALIDATOR_COUNT ? MAX_BATCH_LINES : LARGE_PROOF_GROUP_SIZE;
+  }
+
+  /** Resolves once each payment is settled. */
+  async dispatchGroups(): Promise<void> {
+    const { schedule } = this;
+    while (schedule.unsettledCount > 0) {
+      if (this.#groupCount === 0 && !schedule.hasQueued) schedule.enforceOrder();
+      if (this.#groupCount === MAX_CONCURRENT_GROUPS || !schedule.hasQueued) {
+        await new Promise<void>((resolve) => (this.#signalChange = resolve));
+        continue;
+      }
+      const { group, behindGap } = schedule.takeGroup(this.#groupSize);
+      for (const member of behindGap) this.settleMember(member, Promise.reject(new OutcomeUnknownError(member.paymentId, "it waits for an earlier payment of the payer", GAP_CODE)), true);
+      if (group.length === 0) continue;
+      this.#groupCount++;
+      void new PaymentGroup(this, group).awaitResults().then(() => (this.#groupCount--, this.#signalChange()));
+    }
+  }
+
+  settleMember(member: Member, result: Promise<Result>, hasGap = false): void {
+    (member.result = result).catch(() => {}); // submitBatch reports it.
+    this.schedule.settlePayment(member, hasGap);
+    this.#signalChange();
+  }
+
+  /** Gives a payment that has left its group a submission with its own timeout. */
+  submitAlone(member: Member): void {
+    if (this.#aloneCount === MAX_CONCURRENT_GROUPS * this.#groupSize) return void this.#aloneQueue.push(member);
+    this.#aloneCount++;
+    const result = member.submission.awaitResult();
+    void result.then(() => false, (error) => error instanceof OutcomeUnknownError && error.code === GAP_CODE).then((hasGap) => {
+      this.#aloneCount--;
+      this.settleMember(member, result, hasGap);
+      if (this.#aloneQueue.length > 0) this.submitAlone(this.#aloneQueue.shift()!);
+    });
+  }
+}
+
+/** Payments that share their requests and one Attempt. A payment leaves it if it needs a void or a check of its signature, or is blocked. */
 class PaymentGroup {
   readonly #completion = new AbortController();
   readonly #deadlineMillis: number;
+  /** The members without an outcome that have not left. One that has left can join a later group. */
+  readonly #open: Set<Member>;
   /** These have verified some payments and rejected others for a short overload. Their first such answer is a success, and the others get a new Attempt. */
   readonly #partialGateways = new Set<string>();
   #resumeDelayMillis = 0;
 
-  constructor(private readonly context: SubmissionContext, private readonly members: Member[], private readonly options: BatchOptions) {
-    this.#deadlineMillis = performance.now() + (options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS);
+  constructor(private readonly call: BatchCall, members: Member[]) {
+    this.#open = new Set(members);
+    this.#deadlineMillis = performance.now() + (call.options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS);
   }
 
-  async awaitResults(): Promise<PromiseSettledResult<Result>[]> {
-    const { context: { ranking }, members, options: { signal } } = this;
+  async awaitResults(): Promise<void> {
+    const { context: { ranking }, options: { signal } } = this.call;
     const endAttempt = () => this.#completion.abort();
     signal?.addEventListener("abort", endAttempt);
     if (signal?.aborted) endAttempt();
-    const { signed: { payer }, paymentId } = members[0]!;
+    const { signed: { payer }, paymentId } = [...this.#open][0]!;
     const runAttempt = () => new Attempt({
       ranking, payer, paymentId, timeoutMillis: this.#deadlineMillis - performance.now(), signal: this.#completion.signal, sendRequest: this.#sendRequest.bind(this),
     }).awaitVerdict();
     let verdict = await runAttempt();
-    for (; verdict.kind === "verified" && members.some(({ result }) => !result); verdict = await runAttempt()) await waitMillis(this.#resumeDelayMillis, this.#completion.signal);
+    for (; verdict.kind === "verified" && this.#open.size > 0; verdict = await runAttempt()) await waitMillis(this.#resumeDelayMillis, this.#completion.signal);
     signal?.removeEventListener("abort", endAttempt);
     const detail = verdict.kind === "unknown" ? verdict.detail : "";
-    return Promise.allSettled(members.map((member) => (member.result ??= member.submission.buildResult({ kind: "unknown", detail }))));
+    for (const member of this.#open) this.call.settleMember(member, member.submission.buildResult({ kind: "unknown", detail }));
+    this.#open.clear();
+  }
+
+  /** line is the member's part of the response that answer classifies. */
+  #recordAnswer(member: Member, answer: Awaited<ReturnType<Submission["verifyClaim"]>>, line: JsonResponse["body"]): void {
+    const { call } = this;
+    if (!this.#open.has(member)) return;
+    if (answer.kind === "verified") call.settleMember(member, member.submission.buildResult(answer));
+    else if (answer.kind === "failed" || line.forgotten) call.schedule.separatePayment(member);
+    else if (line.behind_gap !== true || !call.schedule.recordGap(member)) return;
+    this.#open.delete(member);
+    if (member.isAlone) call.submitAlone(member);
   }
 
   async #sendRequest(gateway: string, waitMillis: number, signal: AbortSignal, restartTimeout: () => void, isLowPriority: boolean): Promise<Answer<unknown>> {
-    const { link, attestors } = this.context;
-    const open = this.members.filter(({ result }) => !result);
+    const { link, attestors } = this.call.context;
+    const open = [...this.#open];
     if (open.length === 0) return { kind: "verified", value: undefined }; // A request of an earlier Attempt has completed the group.
     const body = open.map(({ signed }) => `${formatPayment(signed)}\n`).join("");
     try {
       const response = await attestors.requestOutcomes(gateway, true, signal, (suffix) =>
         link.fetchJson(gateway, `${BATCH_PATH}?wait_ms=${waitMillis}${isLowPriority ? "&priority=low" : ""}${suffix}`, signal, body, restartTimeout));
-      if (response.status !== 200) return classifyStatus(response);
-      const lines = response.body.lines as JsonResponse["body"][];
+      const isMalformed = response.status === 400 && response.body.code === "malformed_payment"; // One such payment fails the whole request.
+      if (response.status !== 200 && !isMalformed) return classifyStatus(response);
+      const lines = isMalformed ? open.map(() => ({ problem: { ...response.body, status: 400 } }) as JsonResponse["body"]) : (response.body.lines as JsonResponse["body"][]);
       if (lines.length !== open.length) return { kind: "failed", detail: `the response does not have one line for each of the ${open.length} payments` };
       const answers = await Promise.all(open.map(async (member, index) => {
         const line = lines[index]!;
         const answer = line.problem ? classifyProblem(line) : await member.submission.verifyClaim({ ...response, body: line }, gateway, signal);
-        if (answer.kind === "verified") member.result ??= member.submission.buildResult(answer);
-        if (answer.kind === "failed" || line.forgotten) member.result ??= member.submission.awaitResult(this.#deadlineMillis - performance.now());
-        member.result?.catch(() => {}); // awaitResults reports it.
+        if (answer.kind === "verified") this.#recordAnswer(member, answer, line);
         return answer;
       }));
+      // The others follow in their order, because each depends on its predecessor.
+      for (const [index, member] of open.entries()) this.#recordAnswer(member, answers[index]!, lines[index]!);
       const worst = answers.reduce((first, second) => (SEVERITIES.indexOf(second.kind) > SEVERITIES.indexOf(first.kind) ? second : first));
       const answer = this.#acceptPartial(gateway, worst, answers);
-      if (answer.kind !== "verified" && this.members.every(({ result }) => result)) this.#completion.abort();
+      if (answer.kind !== "verified" && this.#open.size === 0) this.#completion.abort();
       return answer;
     } catch (error) {
       return classifyException(error);

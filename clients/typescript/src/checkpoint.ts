@@ -16,14 +16,14 @@ export const POLL_INTERVAL_MILLIS = 250;
 /** The snapshot roots whose certificates a client has verified or is fetching. */
 export class CertifiedRoots {
   highestNumber = 0;
-  readonly #roots = new Map<string, { isVerified: boolean; lastFetch?: Promise<unknown> }>();
+  readonly #roots = new Map<string, { isVerified: boolean; lastFetches: Map<string, Promise<unknown>> }>();
 
   constructor(readonly network: Network, readonly updater: Updater) {}
 
   /** Verifies the certificate of header, unless the client has done so. A concurrent fetch gets a third of remainingMillis, or on a slow link its whole transfer if that fits. */
   async certifyCheckpoint(gateway: string, header: Header, remainingMillis: number, signal: AbortSignal): Promise<void> {
     const { checkpoint } = header;
-    const root = this.#roots.get(checkpoint.snapshotRoot) ?? { isVerified: false };
+    const root = this.#roots.get(checkpoint.snapshotRoot) ?? { isVerified: false, lastFetches: new Map() };
     if (root.isVerified) return;
     if (this.#roots.size === MAX_CACHED_ROOT_COUNT) this.#roots.clear();
     this.#roots.set(checkpoint.snapshotRoot, root);
@@ -39,8 +39,8 @@ export class CertifiedRoots {
     };
     // Other gateways can name other checkpoints.
     if (transferMillis > 0) return link.runInTurn(Math.max(concurrentMillis, transferMillis < remainingMillis ? transferMillis : 0), signal, fetchCertificate);
-    const fetched = fetchCertificate(root.lastFetch);
-    root.lastFetch = fetched.catch(() => {}); // The caller gets the failure.
+    const fetched = fetchCertificate(root.lastFetches.get(gateway)); // A gateway that stalls holds up no download from another.
+    root.lastFetches.set(gateway, fetched.catch(() => {})); // The caller gets the failure.
     return fetched;
   }
 }
@@ -81,8 +81,8 @@ export class CheckpointReader {
     return this.roots.certifyCheckpoint(gateway, header, this.#getRemainingMillis(), signal);
   }
 
-  /** Returns the verified header of the checkpoint with that number, or of the newest certified one. */
-  getHeader(number?: number): Promise<Header> {
+  /** Returns the verified header of the checkpoint with that number, or of the newest certified one. Once isSufficient holds, no further gateway is asked for a newer one. */
+  getHeader(number?: number, isSufficient = () => false): Promise<Header> {
     const path = `/v1/checkpoints/${number ?? "latest"}/proof?header_only=true`;
     return this.queryGateways(async (gateway, signal) => {
       for (; ; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
@@ -91,7 +91,7 @@ export class CheckpointReader {
         if (number === undefined && header.checkpoint.number < this.roots.network.firstHeaderNumber) continue; // The next certificate is the first of the new validators.
         requireThat(number === undefined || header.checkpoint.number === number, `header has the number ${header.checkpoint.number}, expected ${number}`);
         await this.certifyHeader(gateway, header, signal);
-        return { value: header, rank: number === undefined ? rankHeader(header) : Infinity, isRecent: isRecent(header) };
+        return { value: header, rank: number === undefined && !isSufficient() ? rankHeader(header) : Infinity, isRecent: isRecent(header) };
       }
     });
   }

@@ -59,7 +59,7 @@ export class Client {
     const ranking = new Ranking([...new Set(gateways.map((gateway) => gateway.replace(/\/+$/, "")))]);
     const link = new LinkMeter(() => trustGateways !== true && network.validatorCount > MAX_SMALL_VALIDATOR_COUNT);
     const updater = new Updater(network, link);
-    const attestors = new Attestors(updater, link, trustGateways === true, (signal) => this.getLatestCheckpoint({ signal }));
+    const attestors = new Attestors(updater, link, trustGateways === true, (signal) => this.#createReader({ signal }).getHeader(undefined, () => network.acceptsAttestations()));
     const roots = new CertifiedRoots(network, updater);
     this.#context = { network, link, updater, attestors, networkCheck: new NetworkCheck(network.id, link), ranking, roots, trustGateways: trustGateways === true };
   }
@@ -110,6 +110,7 @@ export class Client {
   /**
    * Is submitPayment for any number of payments, in any order, and resolves like Promise.allSettled. Up to 64 share a request,
    * which gets options.timeoutMillis. A payment that fails affects only the later sequence numbers of its payer.
+   * An unfunded payment is refused only once the entries that pay its payer have their results; of two that wait for each other, the first is.
    */
   submitBatch(entries: readonly BatchEntry[], options: BatchOptions = {}): Promise<PromiseSettledResult<Result>[]> {
     return submitBatch(this.#context, entries, options);

@@ -48,7 +48,9 @@ export function parseLastEpoch(text: unknown): number {
 export function encodeRangedFields({ lastEpoch, nonce, replaces, kind }: RangedFields): Bytes {
   if (nonce !== (nonce & 0xffff)) throw new RangeError("nonce must be an integer from 0 to 65535");
   const size = REQUEST_KEY_SIZE * Math.min(Math.ceil(replaces.length / (2 * REQUEST_KEY_SIZE)), MAX_REPLACED_COUNT);
-  return concatenateBytes([TRANSFER_KIND + KIND_NAMES.indexOf(kind ?? TRANSFER_NAME)], encodeUint64(BigInt(checkLastEpoch(lastEpoch))), [nonce >> 8, nonce & 255, size], size > 0 ? decodeHex(replaces, size, "replaces") : []);
+  const keys = size > 0 ? decodeHex(replaces, size, "replaces") : [];
+  for (let end = 2 * REQUEST_KEY_SIZE; end <= replaces.length; end += 2 * REQUEST_KEY_SIZE) checkLastEpoch(Number(`0x${replaces.slice(end - 16, end)}`));
+  return concatenateBytes([TRANSFER_KIND + KIND_NAMES.indexOf(kind ?? TRANSFER_NAME)], encodeUint64(BigInt(checkLastEpoch(lastEpoch))), [nonce >> 8, nonce & 255, size], keys);
 }
 
 /** Returns the JSON fields that differ between the versions. */

@@ -3,7 +3,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { decodeAttestations } from "../dist/attestation.js";
 import * as voltra from "../dist/index.js";
-import { attestOutcome, network as smallNetwork, startGateways } from "./fixture.js";
+import { HEADER_TIME_MILLIS, attestOutcome, certifyHeader, network as smallNetwork, startGateways } from "./fixture.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../testdata/vectors.json", import.meta.url), "utf8"));
 const { updates, invalid_updates, receipts, response, state, time_ms } = vectors.configurations;
@@ -89,6 +89,15 @@ test("attestations need a checkpoint of the last 7 days, and a changed network e
   const loadedLate = new voltra.Network(genesis);
   for (const { update } of updates) await loadedLate.applyUpdate(decodeBase64(update));
   await voltra.verifyReceipt(loadedLate, signed, receipts.at(-1), sale);
+});
+
+test("a gateway that withholds a certificate holds up no download from another", { timeout: 60_000 }, async (context) => {
+  context.mock.method(Date, "now", () => HEADER_TIME_MILLIS);
+  const proof = certifyHeader({});
+  const gateways = await startGateways(context, [({ pathname }) => (pathname.includes("latest") ? proof : new Promise(() => {})), () => proof]);
+  const startMillis = performance.now();
+  await new voltra.Client({ network: smallNetwork, gateways }).getLatestCheckpoint({ timeoutMillis: 50_000 });
+  assert.ok(performance.now() - startMillis < 12_000, "the wait for the first download would take 13 s");
 });
 
 test("a fifth of liars and one revoked key meet no threshold of a small network", async () => {

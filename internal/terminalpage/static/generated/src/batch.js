@@ -1,4 +1,6 @@
 import { Attempt } from "./attempt.js";
+import { BatchSchedule } from "./batch_schedule.js";
+import { OutcomeUnknownError } from "./errors.js";
 import { BATCH_PATH, MAX_BATCH_LINES, checkTimeout, waitMillis } from "./http.js";
 import { checkSale, computePaymentId, formatPayment } from "./payment.js";
 import { checkStart } from "./sale_start.js";
@@ -7,90 +9,147 @@ import { DEFAULT_TIMEOUT_MILLIS, Submission, classifyException, classifyStatus }
 const LARGE_PROOF_GROUP_SIZE = 16;
 const MAX_CONCURRENT_GROUPS = 32;
 const MAX_RESUME_DELAY_MILLIS = 500;
+const GAP_CODE = "earlier_payment_pending";
 const SEVERITIES = ["verified", "pending", "unavailable", "failed"];
 export async function submitBatch(context, entries, options) {
     checkTimeout(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS);
-    const results = new Array(entries.length);
-    const members = [];
-    for (const [index, { signed, sale, start }] of entries.entries()) {
+    const listed = [];
+    for (const { signed, sale, start } of entries) {
         try {
             checkSale(signed, sale);
             checkStart(start, sale);
             const paymentId = await computePaymentId(context.network.id, signed);
-            members.push({ index, signed, paymentId, submission: new Submission(context, signed, paymentId, sale, start ? { ...options, start } : options) });
+            listed.push({ signed, paymentId, submission: new Submission(context, signed, paymentId, sale, start ? { ...options, start } : options) });
         }
         catch (reason) {
-            results[index] = { status: "rejected", reason };
+            listed.push({ reason });
         }
     }
-    members.sort((first, second) => Number(first.signed.sequence - second.signed.sequence));
-    const groupSize = context.trustGateways || context.network.validatorCount <= MAX_SMALL_VALIDATOR_COUNT ? MAX_BATCH_LINES : LARGE_PROOF_GROUP_SIZE;
-    await Promise.all(Array.from({ length: MAX_CONCURRENT_GROUPS }, async () => {
-        for (let group; (group = members.splice(0, groupSize)).length > 0;) {
-            const settled = await new PaymentGroup(context, group, options).awaitResults();
-            for (const [offset, { index }] of group.entries())
-                results[index] = settled[offset];
-        }
-    }));
-    return results;
+    await new BatchCall(context, listed.filter((member) => "signed" in member), options).dispatchGroups();
+    return Promise.allSettled(listed.map((member) => ("signed" in member ? member.result : Promise.reject(member.reason))));
 }
-class PaymentGroup {
+class BatchCall {
     context;
-    members;
     options;
-    #completion = new AbortController();
-    #deadlineMillis;
-    #partialGateways = new Set();
-    #resumeDelayMillis = 0;
+    schedule;
+    #groupSize;
+    #aloneQueue = [];
+    #aloneCount = 0;
+    #groupCount = 0;
+    #signalChange = () => { };
     constructor(context, members, options) {
         this.context = context;
-        this.members = members;
         this.options = options;
-        this.#deadlineMillis = performance.now() + (options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS);
+        this.schedule = new BatchSchedule(members);
+        this.#groupSize = context.trustGateways || context.network.validatorCount <= MAX_SMALL_VALIDATOR_COUNT ? MAX_BATCH_LINES : LARGE_PROOF_GROUP_SIZE;
+    }
+    async dispatchGroups() {
+        const { schedule } = this;
+        while (schedule.unsettledCount > 0) {
+            if (this.#groupCount === 0 && !schedule.hasQueued)
+                schedule.enforceOrder();
+            if (this.#groupCount === MAX_CONCURRENT_GROUPS || !schedule.hasQueued) {
+                await new Promise((resolve) => (this.#signalChange = resolve));
+                continue;
+            }
+            const { group, behindGap } = schedule.takeGroup(this.#groupSize);
+            for (const member of behindGap)
+                this.settleMember(member, Promise.reject(new OutcomeUnknownError(member.paymentId, "it waits for an earlier payment of the payer", GAP_CODE)), true);
+            if (group.length === 0)
+                continue;
+            this.#groupCount++;
+            void new PaymentGroup(this, group).awaitResults().then(() => (this.#groupCount--, this.#signalChange()));
+        }
+    }
+    settleMember(member, result, hasGap = false) {
+        (member.result = result).catch(() => { });
+        this.schedule.settlePayment(member, hasGap);
+        this.#signalChange();
+    }
+    submitAlone(member) {
+        if (this.#aloneCount === MAX_CONCURRENT_GROUPS * this.#groupSize)
+            return void this.#aloneQueue.push(member);
+        this.#aloneCount++;
+        const result = member.submission.awaitResult();
+        void result.then(() => false, (error) => error instanceof OutcomeUnknownError && error.code === GAP_CODE).then((hasGap) => {
+            this.#aloneCount--;
+            this.settleMember(member, result, hasGap);
+            if (this.#aloneQueue.length > 0)
+                this.submitAlone(this.#aloneQueue.shift());
+        });
+    }
+}
+class PaymentGroup {
+    call;
+    #completion = new AbortController();
+    #deadlineMillis;
+    #open;
+    #partialGateways = new Set();
+    #resumeDelayMillis = 0;
+    constructor(call, members) {
+        this.call = call;
+        this.#open = new Set(members);
+        this.#deadlineMillis = performance.now() + (call.options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS);
     }
     async awaitResults() {
-        const { context: { ranking }, members, options: { signal } } = this;
+        const { context: { ranking }, options: { signal } } = this.call;
         const endAttempt = () => this.#completion.abort();
         signal?.addEventListener("abort", endAttempt);
         if (signal?.aborted)
             endAttempt();
-        const { signed: { payer }, paymentId } = members[0];
+        const { signed: { payer }, paymentId } = [...this.#open][0];
         const runAttempt = () => new Attempt({
             ranking, payer, paymentId, timeoutMillis: this.#deadlineMillis - performance.now(), signal: this.#completion.signal, sendRequest: this.#sendRequest.bind(this),
         }).awaitVerdict();
         let verdict = await runAttempt();
-        for (; verdict.kind === "verified" && members.some(({ result }) => !result); verdict = await runAttempt())
+        for (; verdict.kind === "verified" && this.#open.size > 0; verdict = await runAttempt())
             await waitMillis(this.#resumeDelayMillis, this.#completion.signal);
         signal?.removeEventListener("abort", endAttempt);
         const detail = verdict.kind === "unknown" ? verdict.detail : "";
-        return Promise.allSettled(members.map((member) => (member.result ??= member.submission.buildResult({ kind: "unknown", detail }))));
+        for (const member of this.#open)
+            this.call.settleMember(member, member.submission.buildResult({ kind: "unknown", detail }));
+        this.#open.clear();
+    }
+    #recordAnswer(member, answer, line) {
+        const { call } = this;
+        if (!this.#open.has(member))
+            return;
+        if (answer.kind === "verified")
+            call.settleMember(member, member.submission.buildResult(answer));
+        else if (answer.kind === "failed" || line.forgotten)
+            call.schedule.separatePayment(member);
+        else if (line.behind_gap !== true || !call.schedule.recordGap(member))
+            return;
+        this.#open.delete(member);
+        if (member.isAlone)
+            call.submitAlone(member);
     }
     async #sendRequest(gateway, waitMillis, signal, restartTimeout, isLowPriority) {
-        const { link, attestors } = this.context;
-        const open = this.members.filter(({ result }) => !result);
+        const { link, attestors } = this.call.context;
+        const open = [...this.#open];
         if (open.length === 0)
             return { kind: "verified", value: undefined };
         const body = open.map(({ signed }) => `${formatPayment(signed)}\n`).join("");
         try {
             const response = await attestors.requestOutcomes(gateway, true, signal, (suffix) => link.fetchJson(gateway, `${BATCH_PATH}?wait_ms=${waitMillis}${isLowPriority ? "&priority=low" : ""}${suffix}`, signal, body, restartTimeout));
-            if (response.status !== 200)
+            const isMalformed = response.status === 400 && response.body.code === "malformed_payment";
+            if (response.status !== 200 && !isMalformed)
                 return classifyStatus(response);
-            const lines = response.body.lines;
+            const lines = isMalformed ? open.map(() => ({ problem: { ...response.body, status: 400 } })) : response.body.lines;
             if (lines.length !== open.length)
                 return { kind: "failed", detail: `the response does not have one line for each of the ${open.length} payments` };
             const answers = await Promise.all(open.map(async (member, index) => {
                 const line = lines[index];
                 const answer = line.problem ? classifyProblem(line) : await member.submission.verifyClaim({ ...response, body: line }, gateway, signal);
                 if (answer.kind === "verified")
-                    member.result ??= member.submission.buildResult(answer);
-                if (answer.kind === "failed" || line.forgotten)
-                    member.result ??= member.submission.awaitResult(this.#deadlineMillis - performance.now());
-                member.result?.catch(() => { });
+                    this.#recordAnswer(member, answer, line);
                 return answer;
             }));
+            for (const [index, member] of open.entries())
+                this.#recordAnswer(member, answers[index], lines[index]);
             const worst = answers.reduce((first, second) => (SEVERITIES.indexOf(second.kind) > SEVERITIES.indexOf(first.kind) ? second : first));
             const answer = this.#acceptPartial(gateway, worst, answers);
-            if (answer.kind !== "verified" && this.members.every(({ result }) => result))
+            if (answer.kind !== "verified" && this.#open.size === 0)
                 this.#completion.abort();
             return answer;
         }

@@ -18,7 +18,7 @@ export class CertifiedRoots {
     }
     async certifyCheckpoint(gateway, header, remainingMillis, signal) {
         const { checkpoint } = header;
-        const root = this.#roots.get(checkpoint.snapshotRoot) ?? { isVerified: false };
+        const root = this.#roots.get(checkpoint.snapshotRoot) ?? { isVerified: false, lastFetches: new Map() };
         if (root.isVerified)
             return;
         if (this.#roots.size === MAX_CACHED_ROOT_COUNT)
@@ -38,8 +38,8 @@ export class CertifiedRoots {
         };
         if (transferMillis > 0)
             return link.runInTurn(Math.max(concurrentMillis, transferMillis < remainingMillis ? transferMillis : 0), signal, fetchCertificate);
-        const fetched = fetchCertificate(root.lastFetch);
-        root.lastFetch = fetched.catch(() => { });
+        const fetched = fetchCertificate(root.lastFetches.get(gateway));
+        root.lastFetches.set(gateway, fetched.catch(() => { }));
         return fetched;
     }
 }
@@ -78,7 +78,7 @@ export class CheckpointReader {
     certifyHeader(gateway, header, signal) {
         return this.roots.certifyCheckpoint(gateway, header, this.#getRemainingMillis(), signal);
     }
-    getHeader(number) {
+    getHeader(number, isSufficient = () => false) {
         const path = `/v1/checkpoints/${number ?? "latest"}/proof?header_only=true`;
         return this.queryGateways(async (gateway, signal) => {
             for (;; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
@@ -88,7 +88,7 @@ export class CheckpointReader {
                     continue;
                 requireThat(number === undefined || header.checkpoint.number === number, `header has the number ${header.checkpoint.number}, expected ${number}`);
                 await this.certifyHeader(gateway, header, signal);
-                return { value: header, rank: number === undefined ? rankHeader(header) : Infinity, isRecent: isRecent(header) };
+                return { value: header, rank: number === undefined && !isSufficient() ? rankHeader(header) : Infinity, isRecent: isRecent(header) };
             }
         });
     }

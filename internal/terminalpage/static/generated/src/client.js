@@ -37,7 +37,7 @@ export class Client {
         const ranking = new Ranking([...new Set(gateways.map((gateway) => gateway.replace(/\/+$/, "")))]);
         const link = new LinkMeter(() => trustGateways !== true && network.validatorCount > MAX_SMALL_VALIDATOR_COUNT);
         const updater = new Updater(network, link);
-        const attestors = new Attestors(updater, link, trustGateways === true, (signal) => this.getLatestCheckpoint({ signal }));
+        const attestors = new Attestors(updater, link, trustGateways === true, (signal) => this.#createReader({ signal }).getHeader(undefined, () => network.acceptsAttestations()));
         const roots = new CertifiedRoots(network, updater);
         this.#context = { network, link, updater, attestors, networkCheck: new NetworkCheck(network.id, link), ranking, roots, trustGateways: trustGateways === true };
     }

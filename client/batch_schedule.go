@@ -1,0 +1,162 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+
+	"voltra.dev/voltra/payment"
+)
+
+// batchPayment is one valid entry of a batch.
+type batchPayment struct {
+	*submission
+	output *BatchResult
+	// order is its index in the batch, after the payments of each payer have been sorted among their own indexes.
+	order        int
+	payer, payee *batchAccount
+	// isAlone means that it has a submission of its own, and isSettled that it has its result.
+	isInGroup, isAlone, isSettled bool
+}
+
+// batchAccount holds what a batch does with one account.
+type batchAccount struct {
+	// debits and credits are sorted by order. findUnsettled removes their settled prefixes.
+	debits, credits []*batchPayment
+	// blocker is nil, or the debit for which the later ones wait in held. It can wait there for credits itself.
+	blocker *batchPayment
+	held    []*batchPayment
+	// hasGap means that a debit has waited for an earlier sequence number until its timeout.
+	hasGap bool
+}
+
+// batchSchedule decides when each payment of a batch is sent. clients/typescript/src/batch_schedule.ts does the same. It keeps two rules:
+//
+//   - Only a submission of its own can void a payment, and that starts after the credits of its payer are settled.
+//   - The payments behind a blocked one are in no request, so they delay no other payer.
+type batchSchedule struct {
+	queue          []*batchPayment // the next one is last
+	accounts       map[payment.Address]*batchAccount
+	unsettledCount int
+	// isOrderStrict means that nothing else could proceed, so that a payment now waits only for the credits that precede it.
+	isOrderStrict bool
+}
+
+func compareSequences(first, second *batchPayment) int {
+	return payment.CompareBySequence(&first.signed.Payment, &second.signed.Payment)
+}
+
+func newBatchSchedule(payments []*batchPayment) *batchSchedule {
+	s := &batchSchedule{queue: slices.SortedStableFunc(slices.Values(payments), compareSequences), accounts: map[payment.Address]*batchAccount{}, unsettledCount: len(payments)}
+	slices.Reverse(s.queue)
+	for _, queued := range slices.Backward(s.queue) {
+		queued.payer, queued.payee = s.getAccount(queued.signed.Payer), s.getAccount(queued.signed.Payee)
+		queued.payer.debits = append(queued.payer.debits, queued)
+	}
+	orderedCounts := map[*batchAccount]int{}
+	for index, listed := range payments {
+		ordered := listed.payer.debits[orderedCounts[listed.payer]]
+		orderedCounts[listed.payer]++
+		if ordered.order = index; ordered.payee != ordered.payer {
+			ordered.payee.credits = append(ordered.payee.credits, ordered)
+		}
+	}
+	return s
+}
+
+func (s *batchSchedule) getAccount(address payment.Address) *batchAccount {
+	if s.accounts[address] == nil {
+		s.accounts[address] = &batchAccount{}
+	}
+	return s.accounts[address]
+}
+
+// findUnsettled returns the first unsettled one of payments, or nil.
+func findUnsettled(payments *[]*batchPayment) *batchPayment {
+	for ; len(*payments) > 0; *payments = (*payments)[1:] {
+		if first := (*payments)[0]; !first.isSettled {
+			return first
+		}
+	}
+	return nil
+}
+
+// takeGroup removes up to size payments that can be sent from the queue, and those that are behind a gap.
+func (s *batchSchedule) takeGroup(size int) (group, behindGap []*batchPayment) {
+	for ; len(s.queue) > 0 && len(group) < size; s.queue = s.queue[:len(s.queue)-1] {
+		if next := s.queue[len(s.queue)-1]; next.payer.hasGap {
+			behindGap = append(behindGap, next)
+		} else if !next.holdIfBlocked() {
+			next.isInGroup, group = true, append(group, next)
+		}
+	}
+	return group, behindGap
+}
+
+func (p *batchPayment) holdIfBlocked() bool {
+	isBlocked := p.payer.blocker != nil && p.payer.blocker.order < p.order
+	if isBlocked {
+		p.isInGroup, p.payer.held = false, append(p.payer.held, p)
+	}
+	return isBlocked
+}
+
+func (s *batchSchedule) awaitsCredit(debit *batchPayment) bool {
+	credit := findUnsettled(&debit.payer.credits)
+	return credit != nil && (credit.order < debit.order || !s.isOrderStrict)
+}
+
+// separatePayment takes a payment out of its group. It sets isAlone unless it holds the payment.
+func (s *batchSchedule) separatePayment(left *batchPayment) {
+	if left.isInGroup = false; left.holdIfBlocked() {
+		return
+	}
+	if left.isAlone = !s.awaitsCredit(left); !left.isAlone {
+		left.payer.blocker, left.payer.held = left, append(left.payer.held, left)
+	}
+}
+
+// recordGap takes a payment that a gateway reports behind a gap, and reports whether it leaves its group.
+// It stays while its predecessor is in a group too.
+func (s *batchSchedule) recordGap(blocked *batchPayment) (hasLeft bool) {
+	first := findUnsettled(&blocked.payer.debits)
+	if first == blocked {
+		s.separatePayment(blocked)
+	}
+	if !first.isInGroup {
+		blocked.payer.blocker = first
+	}
+	return first == blocked || blocked.holdIfBlocked()
+}
+
+// settlePayment records that a payment has its result. hasGap means that this is unknown because of a gap.
+func (s *batchSchedule) settlePayment(settled *batchPayment, hasGap bool) {
+	settled.isSettled = true
+	s.unsettledCount--
+	if payer := settled.payer; payer.blocker == settled {
+		payer.hasGap = hasGap
+		s.releaseHeld(payer)
+	}
+	s.releaseIfFunded(settled.payee)
+}
+
+// enforceOrder ends the waits for later credits. The caller has nothing left to send, and no open group.
+func (s *batchSchedule) enforceOrder() {
+	if !s.isOrderStrict {
+		s.isOrderStrict = true
+		for _, account := range s.accounts {
+			s.releaseIfFunded(account)
+		}
+	}
+}
+
+func (s *batchSchedule) releaseIfFunded(account *batchAccount) {
+	if blocker := account.blocker; blocker != nil && !blocker.isAlone && !s.awaitsCredit(blocker) {
+		s.releaseHeld(account)
+	}
+}
+
+// releaseHeld queues the held payments ahead of their payer's later ones.
+func (s *batchSchedule) releaseHeld(account *batchAccount) {
+	slices.SortFunc(account.held, func(first, second *batchPayment) int { return cmp.Compare(second.order, first.order) })
+	s.queue, account.blocker, account.held = append(s.queue, account.held...), nil, nil
+}

@@ -1,0 +1,156 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/payment"
+)
+
+// traceLedger is a trusted gateway for testdata/batch_traces.json, which the TypeScript SDK replays too.
+type traceLedger struct {
+	network   payment.NetworkID
+	mutex     sync.Mutex
+	changes   map[payment.Address]int64
+	sequences map[payment.Address]uint64
+	outcomes  map[payment.ID]payment.Status
+}
+
+// applyPayment returns a payment.Response or a payment.BatchProblem.
+func (l *traceLedger) applyPayment(signed *payment.Signed, isVoid bool) any {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	id := signed.ComputeID(l.network)
+	switch isFunded := int64(signed.Amount) <= 1000+l.changes[signed.Payer]; {
+	case l.outcomes[id] != payment.StatusPending:
+	case signed.Sequence > l.sequences[signed.Payer]:
+		return payment.Response{PaymentID: id, IsBehindGap: true}
+	case isFunded:
+		l.changes[signed.Payer] -= int64(signed.Amount)
+		l.changes[signed.Payee] += int64(signed.Amount)
+		l.outcomes[id], l.sequences[signed.Payer] = payment.StatusFinal, signed.Sequence+1
+	case isVoid:
+		l.outcomes[id], l.sequences[signed.Payer] = payment.StatusRefused, signed.Sequence+1
+	default:
+		return payment.BatchProblem{PaymentID: id, Problem: payment.Problem{Status: http.StatusUnprocessableEntity, Code: "insufficient_funds"}}
+	}
+	return payment.Response{PaymentID: id, Status: l.outcomes[id], Epoch: fakeEpoch}
+}
+
+// ServeHTTP takes a payment with a reference for a malformed one.
+func (l *traceLedger) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.Method == http.MethodGet {
+		writeJSON(writer, http.StatusOK, payment.ValidatorStatus{NetworkID: l.network})
+		return
+	}
+	time.Sleep(50 * time.Millisecond)
+	body, isVoid := requireValue(io.ReadAll(request.Body)), request.URL.Path == "/v1/voids"
+	if bytes.Contains(body, []byte(payment.Reference{1}.String())) {
+		writeJSON(writer, http.StatusBadRequest, payment.Problem{Code: "malformed_payment"})
+		return
+	}
+	for line := range bytes.Lines(body) {
+		var void payment.Void
+		if isVoid {
+			requireValue(0, json.Unmarshal(line, &void))
+		} else {
+			requireValue(0, void.Target.UnmarshalJSON(line))
+		}
+		answer := l.applyPayment(&void.Target, isVoid)
+		if failure, isFailure := answer.(payment.BatchProblem); isFailure && !strings.HasSuffix(request.URL.Path, "/batch") {
+			writeJSON(writer, failure.Problem.Status, failure.Problem)
+		} else {
+			requireValue(0, json.NewEncoder(writer).Encode(answer))
+		}
+	}
+}
+
+func (f *fakeNetwork) submitToLedger(t *testing.T, entries []BatchEntry) []BatchResult {
+	ledger := &traceLedger{network: f.GetID(), changes: map[payment.Address]int64{}, sequences: map[payment.Address]uint64{}, outcomes: map[payment.ID]payment.Status{}}
+	c := f.newClient(t, ledger.ServeHTTP)
+	c.config.TrustGateways = true
+	defer time.Sleep(time.Second) // A request can still be on its way.
+	return c.SubmitBatch(limitTime(t, 5*time.Minute), entries)
+}
+
+// KB1511. The payers pass most of their balances on, so almost every payment needs an earlier one of another payer.
+func TestBatchThatIsFundedInItsOrderIsFinal(t *testing.T) {
+	for seed := range uint64(8) {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			random, balances := rand.New(rand.NewPCG(seed, 0)), slices.Repeat([]uint64{1000}, 2+int(seed))
+			sequences := make([]uint64, len(balances))
+			var entries []BatchEntry
+			for len(entries) < 300 {
+				payer, payee := random.IntN(len(balances)), random.IntN(len(balances))
+				if amount := balances[payer] - balances[payer]/4; amount > 0 {
+					fields := payment.Payment{Sequence: sequences[payer], Payee: payment.NewKey([32]byte{byte(payee)}).GetAddress(), Amount: amount, ExpiresAt: 4e9}
+					signed, _ := payment.NewKey([32]byte{byte(payer)}).Sign(f.GetID(), fields)
+					entries, sequences[payer], balances[payer] = append(entries, BatchEntry{&signed, ExpectAnySale()}), sequences[payer]+1, balances[payer]-amount
+					balances[payee] += amount
+				}
+			}
+			for index, result := range f.submitToLedger(t, entries) {
+				require.NoError(t, result.Err, "entry %d of seed %d", index, seed)
+			}
+		})
+	}
+}
+
+func TestBatchGivesTheResultsOfTheSharedTraces(t *testing.T) {
+	var file struct {
+		Traces []struct {
+			Name string
+			Rows []struct {
+				Payer, Payee, Sequence, Count, Amount uint64
+				PayerCount                            uint64 `json:"payer_count"`
+				IsMalformed                           bool   `json:"malformed"`
+				Expected                              string
+			}
+		}
+	}
+	require.NoError(t, json.Unmarshal(requireValue(os.ReadFile("../testdata/batch_traces.json")), &file))
+	require.NotEmpty(t, file.Traces)
+	for _, trace := range file.Traces {
+		t.Run(trace.Name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+				var entries []BatchEntry
+				var expected, actual []string
+				for _, row := range trace.Rows {
+					fields := payment.Payment{Payee: payment.NewKey(genesis.DeriveTestWalletSeed(row.Payee)).GetAddress(), Amount: row.Amount, ExpiresAt: 4e9}
+					if row.IsMalformed {
+						fields.Reference = payment.Reference{1}
+					}
+					for payer := range max(row.PayerCount, 1) {
+						key := payment.NewKey(genesis.DeriveTestWalletSeed(row.Payer + payer))
+						for offset := range max(row.Count, 1) {
+							fields.Sequence = row.Sequence + offset
+							signed, _ := key.Sign(f.GetID(), fields)
+							entries, expected = append(entries, BatchEntry{&signed, ExpectAnySale()}), append(expected, row.Expected)
+						}
+					}
+				}
+				for _, result := range f.submitToLedger(t, entries) {
+					if _, isUnknown := errors.AsType[*OutcomeUnknownError](result.Err); isUnknown {
+						actual = append(actual, "unknown")
+					} else {
+						actual = append(actual, result.Status.String())
+					}
+				}
+				require.Equal(t, expected, actual)
+			})
+		})
+	}
+}

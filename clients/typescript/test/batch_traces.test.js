@@ -1,0 +1,70 @@
+// Replays testdata/batch_traces.json, as client/batch_traces_test.go does.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, Key, computePaymentId, formatPayment, parsePayment } from "../dist/index.js";
+import { network, payer, sale } from "./fixture.js";
+
+const { traces } = JSON.parse(readFileSync(new URL("../../../testdata/batch_traces.json", import.meta.url)));
+const MALFORMED_REFERENCE = "01".repeat(16);
+
+/** Returns a replacement of fetch that acts as a trusted gateway, and adds each outcome to outcomes. */
+function createLedger(outcomes) {
+  const [changes, sequences] = [new Map(), new Map()];
+  const addChange = (address, amount) => changes.set(address, (changes.get(address) ?? 0n) + amount);
+  const applyPayment = ({ payer, payee, sequence, amount, payment_id }, isVoid) => {
+    if (!outcomes.has(payment_id)) {
+      if (sequence > (sequences.get(payer) ?? 0n)) return { payment_id, status: "pending", behind_gap: true };
+      const isFunded = amount <= 1000n + (changes.get(payer) ?? 0n);
+      if (!isFunded && !isVoid) return { payment_id, problem: { status: 422, code: "insufficient_funds" } };
+      if (isFunded) [addChange(payer, -amount), addChange(payee, amount)];
+      outcomes.set(payment_id, isFunded ? "final" : "refused");
+      sequences.set(payer, sequence + 1n);
+    }
+    return { payment_id, status: outcomes.get(payment_id), epoch: 7 };
+  };
+  return async (url, { body } = {}) => {
+    const { pathname } = new URL(url);
+    if (!body) return Response.json({ network_id: network.id });
+    await sleep(20);
+    if (body.includes(MALFORMED_REFERENCE)) return Response.json({ code: "malformed_payment" }, { status: 400 });
+    const isVoid = pathname === "/v1/voids";
+    const payments = isVoid ? [parsePayment(JSON.stringify(JSON.parse(body).payment))] : body.trim().split("\n").map(parsePayment);
+    for (const signed of payments) signed.payment_id = await computePaymentId(network.id, signed);
+    const answers = payments.map((signed) => applyPayment(signed, isVoid));
+    if (pathname.endsWith("/batch")) return new Response(answers.map((answer) => `${JSON.stringify(answer)}\n`).join(""));
+    return Response.json(answers[0].problem ?? answers[0], { status: answers[0].problem ? 422 : 200 });
+  };
+}
+
+assert.ok(traces.length > 0);
+for (const { name, rows } of traces) {
+  test(name, { timeout: 200_000 }, async (context) => {
+    const [entries, expected, outcomes, controller] = [[], [], new Map(), new AbortController()];
+    for (const { payer, payer_count = 1, sequence, count = 1, payee, amount, malformed, expected: status } of rows) {
+      const fields = { payee: (await Key.deriveTestWallet(payee)).address, amount: BigInt(amount), reference: malformed ? MALFORMED_REFERENCE : sale.reference, expiresAt: 4e9 };
+      for (let index = 0; index < payer_count; index++) {
+        const key = await Key.deriveTestWallet(payer + index);
+        for (let offset = 0; offset < count; offset++) entries.push({ sale: fields, signed: await key.signPayment(network.id, { ...fields, sequence: BigInt(sequence + offset) }) });
+        expected.push(...Array(count).fill(status));
+      }
+    }
+    context.mock.method(globalThis, "fetch", createLedger(outcomes));
+    context.after(() => controller.abort());
+    const client = new Client({ network, gateways: ["http://gateway.invalid"], trustGateways: true });
+    const results = client.submitBatch(entries, { timeoutMillis: 600_000, signal: controller.signal });
+    if (!expected.includes("unknown")) return assert.deepEqual((await results).map(({ value, reason }) => value?.status ?? (reason.name === "DeclinedError" ? "refused" : reason.message)), expected);
+    // The unknown ones would last until the timeout, so the ledger shows the others.
+    while (outcomes.size < expected.filter((status) => status !== "unknown").length) await sleep(20, undefined, { signal: context.signal });
+    controller.abort();
+    assert.equal((await results).length, entries.length);
+    assert.deepEqual(await Promise.all(entries.map(async ({ signed }) => outcomes.get(await computePaymentId(network.id, signed)) ?? "unknown")), expected);
+  });
+}
+
+test("a replaced request with the last epoch 0 is malformed, as at a gateway", async () => {
+  const fields = JSON.parse(formatPayment(await payer.signPayment(network.id, { ...sale, expiresAt: 4e9, lastEpoch: 99 })));
+  parsePayment(JSON.stringify({ ...fields, replaces: `${"0".repeat(47)}1` }));
+  assert.throws(() => parsePayment(JSON.stringify({ ...fields, replaces: "0".repeat(48) })), /last_epoch/);
+});

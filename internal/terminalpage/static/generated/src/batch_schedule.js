@@ -1,0 +1,109 @@
+function findUnsettled(payments) {
+    while (payments.at(-1)?.isSettled)
+        payments.pop();
+    return payments.at(-1);
+}
+export class BatchSchedule {
+    unsettledCount;
+    #queue;
+    #accounts = new Map();
+    #isOrderStrict = false;
+    constructor(payments) {
+        this.unsettledCount = payments.length;
+        this.#queue = [...payments].sort((first, second) => Number(first.signed.sequence - second.signed.sequence)).reverse();
+        for (const queued of this.#queue)
+            this.#getPayer(queued).debits.push(queued);
+        const orderedCounts = new Map();
+        for (let index = payments.length - 1; index >= 0; index--) {
+            const payer = this.#getPayer(payments[index]);
+            const count = orderedCounts.get(payer) ?? 0;
+            const [ordered, payee] = [payer.debits[count], this.#getAccount(payer.debits[count].signed.payee)];
+            orderedCounts.set(payer, count + 1);
+            ordered.order = index;
+            if (payee !== payer)
+                payee.credits.push(ordered);
+        }
+    }
+    get hasQueued() {
+        return this.#queue.length > 0;
+    }
+    takeGroup(size) {
+        const [group, behindGap] = [[], []];
+        while (this.hasQueued && group.length < size) {
+            const next = this.#queue.pop();
+            if (this.#getPayer(next).hasGap)
+                behindGap.push(next);
+            else if (!this.#holdIfBlocked(next))
+                group.push(Object.assign(next, { isInGroup: true }));
+        }
+        return { group, behindGap };
+    }
+    separatePayment(left) {
+        left.isInGroup = false;
+        if (this.#holdIfBlocked(left))
+            return;
+        left.isAlone = !this.#awaitsCredit(left);
+        if (left.isAlone)
+            return;
+        const payer = this.#getPayer(left);
+        payer.blocker = left;
+        payer.held.push(left);
+    }
+    recordGap(blocked) {
+        const payer = this.#getPayer(blocked);
+        const first = findUnsettled(payer.debits);
+        if (first === blocked)
+            this.separatePayment(blocked);
+        if (!first.isInGroup)
+            payer.blocker = first;
+        return first === blocked || this.#holdIfBlocked(blocked);
+    }
+    settlePayment(settled, hasGap) {
+        settled.isSettled = true;
+        this.unsettledCount--;
+        const payer = this.#getPayer(settled);
+        if (payer.blocker === settled) {
+            payer.hasGap = hasGap;
+            this.#releaseHeld(payer);
+        }
+        this.#releaseIfFunded(this.#getAccount(settled.signed.payee));
+    }
+    enforceOrder() {
+        if (this.#isOrderStrict)
+            return;
+        this.#isOrderStrict = true;
+        for (const account of this.#accounts.values())
+            this.#releaseIfFunded(account);
+    }
+    #getAccount(address) {
+        const key = address.toLowerCase();
+        if (!this.#accounts.has(key))
+            this.#accounts.set(key, { debits: [], credits: [], held: [] });
+        return this.#accounts.get(key);
+    }
+    #getPayer(debit) {
+        return this.#getAccount(debit.signed.payer);
+    }
+    #holdIfBlocked(debit) {
+        const { blocker, held } = this.#getPayer(debit);
+        if (!blocker || blocker.order >= debit.order)
+            return false;
+        debit.isInGroup = false;
+        held.push(debit);
+        return true;
+    }
+    #awaitsCredit(debit) {
+        const credit = findUnsettled(this.#getPayer(debit).credits);
+        return credit !== undefined && (credit.order < debit.order || !this.#isOrderStrict);
+    }
+    #releaseIfFunded(account) {
+        const { blocker } = account;
+        if (blocker && !blocker.isAlone && !this.#awaitsCredit(blocker))
+            this.#releaseHeld(account);
+    }
+    #releaseHeld(account) {
+        for (const held of account.held.sort((first, second) => second.order - first.order))
+            this.#queue.push(held);
+        [account.blocker, account.held] = [undefined, []];
+    }
+}

@@ -1,0 +1,12 @@
+# KB1511: a batch voids a payment that its earlier entries fund
+
+**Found by** a model tester, on real processes. The last of 40,000 payments of a bank funded the next entry, which was refused.
+
+**Cause.** The SDKs send by sequence number, so that entry went first, and its decline caused a void.
+
+**Fix.** Only a submission of its own can void a payment, and it starts once the entries that pay its payer have their results. Later entries count too, until nothing else can proceed. From then on only earlier ones do, so a cycle ends as in the order of the input.
+Sending in that order was rejected: a batch is promised to work in any order, and a later entry could fund a payment before.
+
+**Cost.** Such a payment is declined once, which takes a second.
+
+**Tests.** `TestBatchThatIsFundedInItsOrderIsFinal`; `TestBatchGivesTheResultsOfTheSharedTraces` and `batch_traces.test.js`, which replay `testdata/batch_traces.json`.
