@@ -8,38 +8,52 @@ import (
 	"fmt"
 	"time"
 
+	"voltra.dev/voltra/internal/walletstate"
 	"voltra.dev/voltra/payment"
 )
 
-// transferLifetime is the lifetime of the payments that the SDK makes for a key record or a reserve.
+// transferLifetime sets the last epoch of the payments that the SDK makes for a key record or a reserve.
 const transferLifetime = time.Minute
 
 // ErrKeyRecorded means that an earlier payment has given the account this key. A key that was replaced since cannot return.
-var ErrKeyRecorded = errors.New("the ledger has already recorded this key for the account")
+var ErrKeyRecorded = errors.New("the ledger has already recorded this key for the account; it is in effect unless a later one has replaced it")
 
 // ErrRecoveryIgnored means that the account had named another recovery account just before, which is the one that counts.
 var ErrRecoveryIgnored = errors.New("this recovery account has no effect, because the account has named another one first; if nobody of yours did that, its key has leaked, so move the funds to a new account")
 
-// sendTransfer pays amount, unless the wallet file has a payment of any amount with that payee and reference. It then returns that one.
-func (w *Wallet) sendTransfer(ctx context.Context, payee payment.Address, amount uint64, reference payment.Reference) (payment.Signed, Result, error) {
-	lastEpoch, err := w.config.Client.ComputeLastEpoch(ctx, transferLifetime)
-	if err != nil {
-		return payment.Signed{}, Result{}, err
+// ErrRecoveryUnfunded means that the recovery account is in effect, but can lack the minimum first deposit that a replacement costs. Anybody can pay it that.
+var ErrRecoveryUnfunded = errors.New("the recovery account is set, but it is not funded")
+
+// findTransfer returns the request by which a repeated call pays payee once, and whether its payment is pending. sequence is the next one of payee.
+// It skips each earlier payment that is refused, or that has no outcome and cannot apply after checkpoint. So the caller must have seen the need in that checkpoint.
+func (w *Wallet) findTransfer(payee payment.Address, amount, sequence, checkpoint uint64) (request payment.Request, isPending bool, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.lifetime.Err() != nil {
+		return request, false, ErrWalletClosed
 	}
-	return w.Send(ctx, payment.Request{
-		Payee: payee, Amount: amount, MinAmount: 1, Reference: reference, ExpiresAt: uint64(time.Now().Add(transferLifetime).Unix()), LastEpoch: lastEpoch,
-	})
+	request = payment.Request{Payee: payee, Amount: amount, MinAmount: 1, ExpiresAt: uint64(time.Now().Add(depositLifetime).Unix())}
+	for attempt := uint64(0); ; attempt++ {
+		request.Reference = payment.Reference(binary.BigEndian.AppendUint64([]byte("voltra/k"), attempt<<48|sequence))
+		record, isFound, err := w.findSale(request)
+		if status := record.GetStatus(); err != nil || !isFound || status.IsPaid() || status == payment.StatusPending && record.Signed.LastEpoch > checkpoint {
+			return request, record.State == walletstate.StatePending, err
+		}
+	}
 }
 
-// deriveTransferReference identifies a deposit by the next sequence number of its payee, so a repeated call pays it once.
-func deriveTransferReference(sequence uint64) payment.Reference {
-	return payment.Reference(binary.BigEndian.AppendUint64([]byte("voltra/k"), sequence))
+// sendTransfer sends a result of findTransfer.
+func (w *Wallet) sendTransfer(ctx context.Context, request payment.Request) (result Result, err error) {
+	if request.LastEpoch, err = w.config.Client.ComputeLastEpoch(ctx, transferLifetime); err == nil {
+		_, result, err = w.Send(ctx, request)
+	}
+	return result, err
 }
 
 // SetRecoveryAccount names the account that can replace the key of account. The wallet is that of account itself the first time,
 // and afterwards that of the present recovery account. It pays the minimum first deposit for the record, and
 // tops recovery up to that amount, so that it can pay for one replacement. It returns like Send, once the record is in effect,
-// or with ErrRecoveryIgnored.
+// or with ErrRecoveryIgnored or ErrRecoveryUnfunded.
 func (w *Wallet) SetRecoveryAccount(ctx context.Context, account, recovery payment.Address) (Result, error) {
 	c, recordType := w.config.Client, payment.RecordNextRecovery
 	if recovery == account {
@@ -47,14 +61,22 @@ func (w *Wallet) SetRecoveryAccount(ctx context.Context, account, recovery payme
 	} else if account == w.GetAddress() {
 		recordType = payment.RecordFirstRecovery
 	}
-	funds, err := c.readAccountAfter(ctx, recovery, 0)
+	latest, err := c.GetLatestCheckpoint(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	funds, err := c.readAccountAfter(ctx, recovery, latest.Number)
 	if err != nil {
 		return Result{}, err
 	}
 	result, err := w.createKeyRecord(ctx, recordType, account, recovery)
 	if deposit := c.config.Network.minFirstDeposit; (err == nil || errors.Is(err, ErrKeyRecorded)) && funds.Balance < deposit {
-		if _, _, err := w.sendTransfer(ctx, recovery, deposit-funds.Balance, deriveTransferReference(funds.NextSequence)); err != nil {
-			return result, fmt.Errorf("the recovery account is set, but it needs %s to replace a key: %w", payment.FormatAmount(deposit), err)
+		request, _, fundingError := w.findTransfer(recovery, deposit-funds.Balance, funds.NextSequence, latest.Number)
+		if fundingError == nil {
+			_, fundingError = w.sendTransfer(ctx, request)
+		}
+		if fundingError != nil && err == nil {
+			err = fmt.Errorf("%w: it needs %s to replace a key: %w", ErrRecoveryUnfunded, payment.FormatAmount(deposit), fundingError)
 		}
 	}
 	return result, err
@@ -76,12 +98,21 @@ func (w *Wallet) createKeyRecord(ctx context.Context, recordType payment.KeyReco
 		return Result{}, err
 	}
 	record := payment.ComputeKeyRecord(recordType, account, proven.index, key)
-	if existing, err := c.readAccountAfter(ctx, record, 0); err != nil {
+	existing, err := c.readAccountAfter(ctx, record, proven.Checkpoint.Number)
+	if err != nil {
+		return Result{}, err
+	}
+	checkpoint := proven.Checkpoint.Number
+	if existing.IsVerified { // Only the outcome of an earlier payment is missing.
+		checkpoint = 0
+	}
+	request, isPending, err := w.findTransfer(record, c.config.Network.minFirstDeposit, 0, checkpoint)
+	if err != nil {
 		return Result{}, err
 	} else if existing.IsVerified {
-		return Result{}, cmp.Or(checkKeyRecord(&existing), ErrKeyRecorded)
+		return w.resumeKeyRecord(ctx, request, isPending, &existing)
 	}
-	_, result, err := w.sendTransfer(ctx, record, c.config.Network.minFirstDeposit, deriveTransferReference(0))
+	result, err := w.sendTransfer(ctx, request)
 	if err != nil {
 		return result, err
 	}
@@ -91,6 +122,18 @@ func (w *Wallet) createKeyRecord(ctx context.Context, recordType payment.KeyReco
 		return result, fmt.Errorf("the key record is final, but no gateway has proven its effect in checkpoint %d: %w", result.Epoch+1, err)
 	}
 	return result, checkKeyRecord(&created)
+}
+
+// resumeKeyRecord succeeds for a record that exists only if it resolves the unknown outcome of an earlier call. An older record can have a successor.
+func (w *Wallet) resumeKeyRecord(ctx context.Context, request payment.Request, isPending bool, existing *Account) (Result, error) {
+	if isPending {
+		ctx, cancel := context.WithTimeout(ctx, forgottenOutcomeTimeout)
+		defer cancel()
+		if result, err := w.sendTransfer(ctx, request); err == nil {
+			return result, checkKeyRecord(existing)
+		}
+	}
+	return Result{}, cmp.Or(checkKeyRecord(existing), ErrKeyRecorded)
 }
 
 func checkKeyRecord(record *Account) error {

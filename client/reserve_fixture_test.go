@@ -66,6 +66,15 @@ func (f *reserveFixture) runWallet(name string, timeout time.Duration, gateways 
 	})
 }
 
+// cancelPayments cancels the pending payments of the wallet of the file "reserve".
+func (f *reserveFixture) cancelPayments() {
+	f.runWallet("reserve", time.Minute, nil, func(wallet *Wallet) {
+		for _, pending := range wallet.ListPending() {
+			requireValue(wallet.Cancel(f.t.Context(), pending.ComputeID(f.GetID())))
+		}
+	})
+}
+
 func (f *reserveFixture) openReserve(name string, amount uint64, deadline time.Time, gateways ...http.HandlerFunc) (status ReserveStatus, err error) {
 	f.runWallet(name, time.Minute, gateways, func(wallet *Wallet) {
 		status, err = f.getFile(name).Open(limitTime(f.t, time.Minute), wallet, f.reserve.Operator, amount, deadline)

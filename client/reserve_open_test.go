@@ -167,14 +167,9 @@ func TestOpenMakesTheAmountAvailableRightAfterARelease(t *testing.T) {
 }
 
 func TestOpenContinuesAfterEveryLostPayment(t *testing.T) {
-	cancelPayments := func(f *reserveFixture) {
-		f.runWallet("reserve", time.Minute, nil, func(wallet *Wallet) {
-			for _, pending := range wallet.ListPending() {
-				requireValue(wallet.Cancel(f.t.Context(), pending.ComputeID(f.GetID())))
-			}
-		})
-	}
-	for name, interrupt := range map[string]func(*reserveFixture){"nothing": func(*reserveFixture) {}, "a cancellation": cancelPayments, "the retention": (*reserveFixture).exceedRetention} {
+	for name, interrupt := range map[string]func(*reserveFixture){
+		"nothing": func(*reserveFixture) {}, "a cancellation": (*reserveFixture).cancelPayments, "the retention": (*reserveFixture).exceedRetention,
+	} {
 		for index := range 8 {
 			kind, isApplied, isTopUp := []payment.Kind{payment.KindTransfer, payment.KindLock}[index&1], index&2 != 0, index&4 != 0
 			t.Run(fmt.Sprintf("%s after kind=%d applied=%t top-up=%t", name, kind, isApplied, isTopUp), func(t *testing.T) {

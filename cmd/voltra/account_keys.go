@@ -56,11 +56,14 @@ func newSetRecoveryKeyCommand() *cobra.Command {
 			return flags.runWallet(command, func(session clientSession, wallet *client.Wallet) error {
 				address := cmp.Or(account.Address, wallet.GetAddress())
 				result, err := wallet.SetRecoveryAccount(session.ctx, address, recovery)
-				if err != nil {
+				text := fmt.Sprintf("%s can now replace the key of %s", recovery, address)
+				if errors.Is(err, client.ErrRecoveryUnfunded) {
+					command.PrintErrf("warning: %v\n", err)
+					text += ", once somebody has paid it the minimum first deposit"
+				} else if err != nil {
 					return addExitCode(err)
 				}
-				return cli.Print(command, map[string]any{"address": address, "recovery": recovery, "payment_id": result.PaymentID},
-					fmt.Sprintf("%s can now replace the key of %s", recovery, address))
+				return cli.Print(command, map[string]any{"address": address, "recovery": recovery, "payment_id": result.PaymentID, "funded": err == nil}, text)
 			})
 		},
 	}

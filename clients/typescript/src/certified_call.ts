@@ -11,6 +11,10 @@ import { DEFAULT_TIMEOUT_MILLIS, type Result, Submission, type SubmissionContext
 const CERTIFIED_TIMEOUT_MILLIS = 60_000;
 /** It is short, because no void can refuse a payment of a reserve: its refusal waits for its last epoch. */
 export const RESERVE_PAYMENT_LIFETIME_SECONDS = 2;
+/** Sets the last epoch of a deposit or a key record. */
+export const TRANSFER_EPOCH_SECONDS = 60;
+/** Outlasts that epoch. Between an earlier expiry and that epoch, the payment could neither apply nor be refused. */
+export const TRANSFER_LIFETIME_SECONDS = 24 * 3600;
 
 /** Runs a call whose steps share one timeout, by default a minute. */
 export function runCertifiedCall<T>(context: SubmissionContext, { timeoutMillis = CERTIFIED_TIMEOUT_MILLIS, signal }: WaitOptions, runSteps: (call: CertifiedCall) => Promise<T>): Promise<T> {

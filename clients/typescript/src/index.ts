@@ -6,7 +6,7 @@ export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError
 export { type Fare, FareReader, type FareReaderOptions, VoucherRejectedError } from "./fare_reader.js";
 export type { Checkpoint } from "./header.js";
 export type { History, HistoryBalance, HistoryEntry } from "./history_proof.js";
-export { KeyRecordedError, RecoveryIgnoredError } from "./key_records.js";
+export { KeyRecordedError, RecoveryIgnoredError, RecoveryUnfundedError } from "./key_records.js";
 export { type Genesis, Network } from "./network.js";
 export {
   type FieldsToSign, Key, type Payment, type ReserveCredentials, type Sale, type SignedPayment, type Signer, computePaymentId, createReference, encodePayment, formatPayment, parsePayment,

@@ -1,13 +1,13 @@
 // Recovery accounts and replaced keys. client/key_records.go does the same, and docs/formats/reserve.md has the bytes.
 import { decodeAddress, encodeAddress } from "./address.js";
 import { computeHash, concatenateBytes, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
-import type { CertifiedCall } from "./certified_call.js";
-import type { SignedPayment } from "./payment.js";
-import type { Result } from "./submission.js";
+import { type CertifiedCall, TRANSFER_EPOCH_SECONDS, TRANSFER_LIFETIME_SECONDS } from "./certified_call.js";
+import type { PaymentRequest } from "./request.js";
+import { DEFAULT_TIMEOUT_MILLIS, type Result } from "./submission.js";
+import { getStatus } from "./wallet/record.js";
 import type { Wallet } from "./wallet/wallet.js";
 
 export const KEY_RECORD_TYPES = { firstRecovery: 1, nextRecovery: 2, signer: 3 };
-const TRANSFER_LIFETIME_SECONDS = 60;
 const IGNORED_RECORD_SEQUENCE = 1n;
 
 /** An earlier payment has given the account this key. A key that was replaced since cannot return. */
@@ -18,6 +18,11 @@ export class KeyRecordedError extends Error {
 /** The account had named another recovery account just before, which is the one that counts. */
 export class RecoveryIgnoredError extends Error {
   override readonly name = "RecoveryIgnoredError";
+}
+
+/** The recovery account is in effect, but can lack the minimum first deposit that a replacement costs. Anybody can pay it that. */
+export class RecoveryUnfundedError extends Error {
+  override readonly name = "RecoveryUnfundedError";
 }
 
 function checkKeyRecord(record: { nextSequence: bigint }): void {
@@ -32,25 +37,39 @@ export async function computeKeyRecord(type: number, account: string, accountInd
   return encodeAddress(concatenateBytes(encodeText("voltra/"), [type], encodeUint64(BigInt(accountIndex)).subarray(4), hash.subarray(0, 20)));
 }
 
-/** Pays amount, unless the wallet has a payment of any amount with that payee and reference. It then returns that one. */
-export async function sendTransfer(call: CertifiedCall, wallet: Wallet, payee: string, amount: bigint, reference: string): Promise<Result & { payment: SignedPayment }> {
-  const lastEpoch = await call.computeLastEpoch(TRANSFER_LIFETIME_SECONDS);
-  return wallet.sendPayment({ payee, amount, minAmount: 1n, reference, expiresAt: Math.floor(Date.now() / 1000) + TRANSFER_LIFETIME_SECONDS, lastEpoch }, call.options);
+/**
+ * Returns the request by which a repeated call pays payee once, and whether its payment is pending. sequence is the next one of payee.
+ * It skips each earlier payment that is refused, or that has no outcome and cannot apply after checkpoint. So the caller must have seen the need in that checkpoint.
+ */
+function findTransfer(wallet: Wallet, payee: string, amount: bigint, sequence: bigint, checkpoint: number): { request: PaymentRequest; isPending: boolean } {
+  for (let attempt = 0n; ; attempt++) {
+    const reference = encodeHex(concatenateBytes(encodeText("voltra/k"), encodeUint64((attempt << 48n) | sequence)));
+    const request = { payee, amount, minAmount: 1n, reference, expiresAt: Math.floor(Date.now() / 1000) + TRANSFER_LIFETIME_SECONDS };
+    const record = wallet.findRecord(request);
+    const hasEnded = record && (record.state === "refused" || (getStatus(record) === "pending" && record.signed.ranged!.lastEpoch <= checkpoint));
+    if (!hasEnded) return { request, isPending: record?.state === "pending" };
+  }
 }
 
-/** Identifies a deposit by the next sequence number of its payee, so a repeated call pays it once. */
-function deriveTransferReference(sequence: bigint): string {
-  return encodeHex(concatenateBytes(encodeText("voltra/k"), encodeUint64(sequence)));
+async function sendTransfer(call: CertifiedCall, wallet: Wallet, request: PaymentRequest, timeoutMillis = Infinity): Promise<Result> {
+  return wallet.sendPayment({ ...request, lastEpoch: await call.computeLastEpoch(TRANSFER_EPOCH_SECONDS) }, { ...call.options, timeoutMillis });
 }
 
 export async function createKeyRecord(call: CertifiedCall, wallet: Wallet, type: number, account: string, key: string): Promise<Result> {
-  const [deposit, { index }] = [call.context.network.getMinFirstDeposit(), await call.readAccount(account)];
+  const [deposit, { index, checkpoint }] = [call.context.network.getMinFirstDeposit(), await call.readAccount(account)];
   if (index === undefined) throw new RangeError(`no gateway proves an account for ${account}; it needs a first deposit`);
   const record = await computeKeyRecord(type, account, index, key);
-  const existing = await call.readAccount(record);
-  if (existing.isVerified) checkKeyRecord(existing);
-  if (existing.isVerified) throw new KeyRecordedError(`the ledger has already recorded the key ${key} for account ${account}`);
-  const result = await sendTransfer(call, wallet, record, deposit, deriveTransferReference(0n));
+  const existing = await call.readAccount(record, checkpoint!.number);
+  // If the record exists, only the outcome of an earlier payment is missing.
+  const { request, isPending } = findTransfer(wallet, record, deposit, 0n, existing.isVerified ? 0 : checkpoint!.number);
+  if (existing.isVerified) {
+    // Any record but that of an interrupted call can have a successor.
+    const resumed = isPending && (await sendTransfer(call, wallet, request, DEFAULT_TIMEOUT_MILLIS).catch(() => undefined));
+    checkKeyRecord(existing);
+    if (resumed) return resumed;
+    throw new KeyRecordedError(`the ledger has already recorded the key ${key} for account ${account}; it is in effect unless a later one has replaced it`);
+  }
+  const result = await sendTransfer(call, wallet, request);
   // The certificate of that checkpoint also ends the next epoch, which is the last one with the earlier records (R26).
   checkKeyRecord(await call.readExistingAccount(record, result.epoch).catch((cause) => {
     throw new Error(`the key record is final, but no gateway has proven its effect in checkpoint ${result.epoch + 1}`, { cause });
@@ -60,12 +79,13 @@ export async function createKeyRecord(call: CertifiedCall, wallet: Wallet, type:
 
 export async function setRecoveryAccount(call: CertifiedCall, wallet: Wallet, account: string, recovery: string): Promise<Result> {
   if (recovery === account) throw new RangeError("the recovery account must differ from the account");
-  const [deposit, funds] = [call.context.network.getMinFirstDeposit(), await call.readAccount(recovery)];
+  const latestNumber = await call.readLatestNumber();
+  const [deposit, funds] = [call.context.network.getMinFirstDeposit(), await call.readAccount(recovery, latestNumber)];
   const type = account === wallet.address ? KEY_RECORD_TYPES.firstRecovery : KEY_RECORD_TYPES.nextRecovery;
   const result = await createKeyRecord(call, wallet, type, account, recovery).catch((error) => (error instanceof KeyRecordedError ? error : Promise.reject(error)));
   if (funds.balance < deposit) {
-    await sendTransfer(call, wallet, recovery, deposit - funds.balance, deriveTransferReference(funds.nextSequence)).catch((cause) => {
-      throw new Error(`the recovery account is set, but it needs ${deposit} minor units to replace a key`, { cause });
+    await sendTransfer(call, wallet, findTransfer(wallet, recovery, deposit - funds.balance, funds.nextSequence, latestNumber).request).catch((cause) => {
+      if (!(result instanceof KeyRecordedError)) throw new RecoveryUnfundedError(`the recovery account is set, but it needs ${deposit} minor units to replace a key`, { cause });
     });
   }
   if (result instanceof KeyRecordedError) throw result;

@@ -161,6 +161,8 @@ export class Submission {
     }
     if (verdict.value === "invalid_signature") throw new OutcomeUnknownError(paymentId, "its signature is invalid, but a copy with a valid one can be final", verdict.value);
     const { status, reason, ...fields } = verdict.value;
+    // The paid one can be of another voucher.
+    if (status === "duplicate" && this.signed.ranged?.kind === "capture") throw new DeclinedError(paymentId, "capture_collision");
     if (status !== "refused") {
       for (const decliner of this.#decliners) ranking.demoteGateway(decliner);
       const [isDuplicate, isVerified] = [status === "duplicate", !trustGateways];

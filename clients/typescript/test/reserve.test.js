@@ -120,3 +120,11 @@ test("a second storage of a reserve signs nothing after a gateway has denied the
   for (let count = 0; count < 2; count++) await assert.rejects(second.fundReserve(wallet, 2000n, deadline), { code: "locked" });
   await assert.rejects(second.addEndorsement(await voltra.signEndorsement(network.id, operator, reserve, 2000n, deadline)), /has the deadline/);
 });
+
+test("the duplicate of a capture is not paid", async (context) => {
+  const request = createRequest(200n);
+  const voucher = await voltra.signVoucher(network.id, owner, await voltra.signEndorsement(network.id, operator, reserve, 1000n, deadline), { ...request, number: 0 });
+  const capture = await signCapture(network.id, operator, voltra.parseVoucher(voucher), 200n, 7);
+  const gateways = await startGateways(context, [async () => attestOutcome(await computePaymentId(network.id, capture), "duplicate", [...Array(10).keys()])]);
+  await assert.rejects(new voltra.Client({ network, gateways }).submitPayment(capture, request), { name: "DeclinedError", code: "capture_collision" });
+});

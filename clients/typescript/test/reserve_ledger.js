@@ -27,7 +27,7 @@ export async function startLedger(context) {
     const registers = await Promise.all([...ledger.registers].map(async ([index, value]) => [await computeRegisterAddress(address, index), 0n, value]));
     return proveAccounts(ledger.depositCount > 0 ? [[address, ledger.balance, ledger.sequence], ...registers] : []);
   };
-  const serveProofs = new Map();
+  const [serveProofs, delays] = [new Map(), new Map()];
   const gateways = await startGateways(context, [async (url, request) => {
     if (url.pathname.includes("/sales/")) return ledger.saleResponse;
     if (url.pathname.endsWith("/status")) return { network_id: network.id };
@@ -39,7 +39,11 @@ export async function startLedger(context) {
     }
     const signed = voltra.parsePayment(JSON.stringify(await json(request)));
     const id = await voltra.computePaymentId(network.id, signed);
-    if (signed.ranged.kind === "lock") await [ledger.beforeLock, (ledger.beforeLock = undefined)][0]?.();
+    if (signed.ranged.kind === "lock" && ledger.beforeLock) {
+      delays.set(id, ledger.beforeLock());
+      ledger.beforeLock = undefined;
+    }
+    await delays.get(id); // A retry waits too.
     if (!ledger.finalTimes.has(id) && !ledger.replay && applyPayment(signed)) ledger.finalTimes.set(id, Date.now());
     const [status, body] = attestOutcome(id, ledger.finalTimes.has(id) ? "final" : "refused", [...Array(10).keys()]);
     return [status, { ...body, age_ms: Date.now() - (ledger.finalTimes.get(id) ?? Date.now()) }];

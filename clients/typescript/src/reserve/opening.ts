@@ -1,6 +1,6 @@
 // One call of ReserveWallet.fundReserve. client/reserve_open.go does the same.
 import type { Account } from "../account.js";
-import { type CertifiedCall, RESERVE_PAYMENT_LIFETIME_SECONDS } from "../certified_call.js";
+import { type CertifiedCall, RESERVE_PAYMENT_LIFETIME_SECONDS, TRANSFER_EPOCH_SECONDS, TRANSFER_LIFETIME_SECONDS } from "../certified_call.js";
 import { POLL_INTERVAL_MILLIS } from "../checkpoint.js";
 import { DeclinedError, RefusedError, WalletDeclinedError } from "../errors.js";
 import { waitMillis } from "../http.js";
@@ -16,10 +16,6 @@ import { DEADLINE_REGISTER, computeRegisterAddress, signLock } from "./payments.
 import { type PendingLock, type ReserveState, computeDeposit } from "./state.js";
 
 const MAX_CONCURRENT_REGISTER_READS = 8;
-/** Sets the last epoch of a deposit. */
-const DEPOSIT_EPOCH_SECONDS = 60;
-/** Outlasts the last epoch of a deposit. Between an earlier expiry and that epoch, it could neither apply nor be refused. */
-const DEPOSIT_LIFETIME_SECONDS = 24 * 3600;
 /** Another lock can succeed after these declines. */
 const TRANSIENT_LOCK_CODES = ["expired", "insufficient_funds"];
 
@@ -103,7 +99,7 @@ export class ReserveOpening {
       if (amount === 0n) return undefined;
       return (state.deposit ??= {
         amount: `${amount}`, target_balance: `${BigInt(state.balance) + amount}`, reference: newReference,
-        expires_at: getNowSeconds() + DEPOSIT_LIFETIME_SECONDS, last_epoch: computeLastEpoch(latestNumber, DEPOSIT_EPOCH_SECONDS),
+        expires_at: getNowSeconds() + TRANSFER_LIFETIME_SECONDS, last_epoch: computeLastEpoch(latestNumber, TRANSFER_EPOCH_SECONDS),
       });
     });
     if (!deposit) return {};

@@ -13,7 +13,7 @@ import type { Reply, StartCall, StartPurchase } from "./events.js";
 import { describeFailure } from "./failures.js";
 import { WalletHost } from "./host.js";
 import { Machine } from "./machine.js";
-import { type PaymentRecord, getStatus } from "./record.js";
+import { type PaymentRecord, getStatus, getSaleKey } from "./record.js";
 import { type Settlement, WalletRequests } from "./requests.js";
 import { type WalletStorage, formatHeader, parseLines } from "./storage.js";
 
@@ -115,7 +115,7 @@ export class Wallet {
 
   /**
    * Names the account that can replace the key of account. The wallet is that of account the first time, and then that of the present recovery account.
-   * It pays the minimum first deposit, and tops recovery up to as much. It ends like sendPayment once the record is in effect, or with a KeyRecordedError.
+   * It pays the minimum first deposit, and tops recovery up to as much. It ends like sendPayment once the record is in effect, or with a KeyRecordedError or a RecoveryUnfundedError.
    */
   async setRecoveryAccount(account: string, recovery: string, options: WaitOptions = {}): Promise<Result> {
     return runCertifiedCall(this.context, options, (call) => setRecoveryAccount(call, this, encodeAddress(decodeAddress(account)), encodeAddress(decodeAddress(recovery))));
@@ -127,6 +127,11 @@ export class Wallet {
    */
   async replaceKey(account: string, publicKey: string, options: WaitOptions = {}): Promise<Result> {
     return runCertifiedCall(this.context, options, (call) => createKeyRecord(call, this, KEY_RECORD_TYPES.signer, encodeAddress(decodeAddress(account)), encodeAddress(decodeAddress(publicKey))));
+  }
+
+  /** @internal Returns the latest payment of request. */
+  findRecord(request: PaymentRequest): PaymentRecord | undefined {
+    return this.host.machine.sales.get(getSaleKey(request))?.record;
   }
 
   /** Waits a few seconds at most for the outcomes of earlier payments that purchases obtain in the background. */

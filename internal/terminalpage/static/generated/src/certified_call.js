@@ -7,6 +7,8 @@ import { computeLastEpoch } from "./ranged.js";
 import { DEFAULT_TIMEOUT_MILLIS, Submission } from "./submission.js";
 const CERTIFIED_TIMEOUT_MILLIS = 60_000;
 export const RESERVE_PAYMENT_LIFETIME_SECONDS = 2;
+export const TRANSFER_EPOCH_SECONDS = 60;
+export const TRANSFER_LIFETIME_SECONDS = 24 * 3600;
 export function runCertifiedCall(context, { timeoutMillis = CERTIFIED_TIMEOUT_MILLIS, signal }, runSteps) {
     return runWithTimeout(timeoutMillis, signal, (callSignal) => runSteps(new CertifiedCall(context, callSignal)));
 }

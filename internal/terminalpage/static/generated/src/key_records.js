@@ -1,13 +1,18 @@
 import { decodeAddress, encodeAddress } from "./address.js";
 import { computeHash, concatenateBytes, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
+import { TRANSFER_EPOCH_SECONDS, TRANSFER_LIFETIME_SECONDS } from "./certified_call.js";
+import { DEFAULT_TIMEOUT_MILLIS } from "./submission.js";
+import { getStatus } from "./wallet/record.js";
 export const KEY_RECORD_TYPES = { firstRecovery: 1, nextRecovery: 2, signer: 3 };
-const TRANSFER_LIFETIME_SECONDS = 60;
 const IGNORED_RECORD_SEQUENCE = 1n;
 export class KeyRecordedError extends Error {
     name = "KeyRecordedError";
 }
 export class RecoveryIgnoredError extends Error {
     name = "RecoveryIgnoredError";
+}
+export class RecoveryUnfundedError extends Error {
+    name = "RecoveryUnfundedError";
 }
 function checkKeyRecord(record) {
     if (record.nextSequence === IGNORED_RECORD_SEQUENCE) {
@@ -18,24 +23,34 @@ export async function computeKeyRecord(type, account, accountIndex, key) {
     const hash = await computeHash(encodeText("voltra/key-record/1"), decodeAddress(account), decodeAddress(key));
     return encodeAddress(concatenateBytes(encodeText("voltra/"), [type], encodeUint64(BigInt(accountIndex)).subarray(4), hash.subarray(0, 20)));
 }
-export async function sendTransfer(call, wallet, payee, amount, reference) {
-    const lastEpoch = await call.computeLastEpoch(TRANSFER_LIFETIME_SECONDS);
-    return wallet.sendPayment({ payee, amount, minAmount: 1n, reference, expiresAt: Math.floor(Date.now() / 1000) + TRANSFER_LIFETIME_SECONDS, lastEpoch }, call.options);
+function findTransfer(wallet, payee, amount, sequence, checkpoint) {
+    for (let attempt = 0n;; attempt++) {
+        const reference = encodeHex(concatenateBytes(encodeText("voltra/k"), encodeUint64((attempt << 48n) | sequence)));
+        const request = { payee, amount, minAmount: 1n, reference, expiresAt: Math.floor(Date.now() / 1000) + TRANSFER_LIFETIME_SECONDS };
+        const record = wallet.findRecord(request);
+        const hasEnded = record && (record.state === "refused" || (getStatus(record) === "pending" && record.signed.ranged.lastEpoch <= checkpoint));
+        if (!hasEnded)
+            return { request, isPending: record?.state === "pending" };
+    }
 }
-function deriveTransferReference(sequence) {
-    return encodeHex(concatenateBytes(encodeText("voltra/k"), encodeUint64(sequence)));
+async function sendTransfer(call, wallet, request, timeoutMillis = Infinity) {
+    return wallet.sendPayment({ ...request, lastEpoch: await call.computeLastEpoch(TRANSFER_EPOCH_SECONDS) }, { ...call.options, timeoutMillis });
 }
 export async function createKeyRecord(call, wallet, type, account, key) {
-    const [deposit, { index }] = [call.context.network.getMinFirstDeposit(), await call.readAccount(account)];
+    const [deposit, { index, checkpoint }] = [call.context.network.getMinFirstDeposit(), await call.readAccount(account)];
     if (index === undefined)
         throw new RangeError(`no gateway proves an account for ${account}; it needs a first deposit`);
     const record = await computeKeyRecord(type, account, index, key);
-    const existing = await call.readAccount(record);
-    if (existing.isVerified)
+    const existing = await call.readAccount(record, checkpoint.number);
+    const { request, isPending } = findTransfer(wallet, record, deposit, 0n, existing.isVerified ? 0 : checkpoint.number);
+    if (existing.isVerified) {
+        const resumed = isPending && (await sendTransfer(call, wallet, request, DEFAULT_TIMEOUT_MILLIS).catch(() => undefined));
         checkKeyRecord(existing);
-    if (existing.isVerified)
-        throw new KeyRecordedError(`the ledger has already recorded the key ${key} for account ${account}`);
-    const result = await sendTransfer(call, wallet, record, deposit, deriveTransferReference(0n));
+        if (resumed)
+            return resumed;
+        throw new KeyRecordedError(`the ledger has already recorded the key ${key} for account ${account}; it is in effect unless a later one has replaced it`);
+    }
+    const result = await sendTransfer(call, wallet, request);
     checkKeyRecord(await call.readExistingAccount(record, result.epoch).catch((cause) => {
         throw new Error(`the key record is final, but no gateway has proven its effect in checkpoint ${result.epoch + 1}`, { cause });
     }));
@@ -44,12 +59,14 @@ export async function createKeyRecord(call, wallet, type, account, key) {
 export async function setRecoveryAccount(call, wallet, account, recovery) {
     if (recovery === account)
         throw new RangeError("the recovery account must differ from the account");
-    const [deposit, funds] = [call.context.network.getMinFirstDeposit(), await call.readAccount(recovery)];
+    const latestNumber = await call.readLatestNumber();
+    const [deposit, funds] = [call.context.network.getMinFirstDeposit(), await call.readAccount(recovery, latestNumber)];
     const type = account === wallet.address ? KEY_RECORD_TYPES.firstRecovery : KEY_RECORD_TYPES.nextRecovery;
     const result = await createKeyRecord(call, wallet, type, account, recovery).catch((error) => (error instanceof KeyRecordedError ? error : Promise.reject(error)));
     if (funds.balance < deposit) {
-        await sendTransfer(call, wallet, recovery, deposit - funds.balance, deriveTransferReference(funds.nextSequence)).catch((cause) => {
-            throw new Error(`the recovery account is set, but it needs ${deposit} minor units to replace a key`, { cause });
+        await sendTransfer(call, wallet, findTransfer(wallet, recovery, deposit - funds.balance, funds.nextSequence, latestNumber).request).catch((cause) => {
+            if (!(result instanceof KeyRecordedError))
+                throw new RecoveryUnfundedError(`the recovery account is set, but it needs ${deposit} minor units to replace a key`, { cause });
         });
     }
     if (result instanceof KeyRecordedError)

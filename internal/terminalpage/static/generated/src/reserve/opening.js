@@ -1,4 +1,4 @@
-import { RESERVE_PAYMENT_LIFETIME_SECONDS } from "../certified_call.js";
+import { RESERVE_PAYMENT_LIFETIME_SECONDS, TRANSFER_EPOCH_SECONDS, TRANSFER_LIFETIME_SECONDS } from "../certified_call.js";
 import { POLL_INTERVAL_MILLIS } from "../checkpoint.js";
 import { DeclinedError, RefusedError, WalletDeclinedError } from "../errors.js";
 import { waitMillis } from "../http.js";
@@ -11,8 +11,6 @@ import { applyEvidence, beginLock, endLock, listRegisters } from "./ownership.js
 import { DEADLINE_REGISTER, computeRegisterAddress, signLock } from "./payments.js";
 import { computeDeposit } from "./state.js";
 const MAX_CONCURRENT_REGISTER_READS = 8;
-const DEPOSIT_EPOCH_SECONDS = 60;
-const DEPOSIT_LIFETIME_SECONDS = 24 * 3600;
 const TRANSIENT_LOCK_CODES = ["expired", "insufficient_funds"];
 const getNowSeconds = () => Math.floor(Date.now() / 1000);
 export class ReserveOpening {
@@ -84,7 +82,7 @@ export class ReserveOpening {
                 return undefined;
             return (state.deposit ??= {
                 amount: `${amount}`, target_balance: `${BigInt(state.balance) + amount}`, reference: newReference,
-                expires_at: getNowSeconds() + DEPOSIT_LIFETIME_SECONDS, last_epoch: computeLastEpoch(latestNumber, DEPOSIT_EPOCH_SECONDS),
+                expires_at: getNowSeconds() + TRANSFER_LIFETIME_SECONDS, last_epoch: computeLastEpoch(latestNumber, TRANSFER_EPOCH_SECONDS),
             });
         });
         if (!deposit)

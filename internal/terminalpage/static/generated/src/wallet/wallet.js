@@ -9,7 +9,7 @@ import { checkExpiry, checkUint64 } from "../values.js";
 import { describeFailure } from "./failures.js";
 import { WalletHost } from "./host.js";
 import { Machine } from "./machine.js";
-import { getStatus } from "./record.js";
+import { getStatus, getSaleKey } from "./record.js";
 import { WalletRequests } from "./requests.js";
 import { formatHeader, parseLines } from "./storage.js";
 const MIN_RETENTION_MILLIS = 31 * 24 * 3600_000;
@@ -85,6 +85,9 @@ export class Wallet {
     }
     async replaceKey(account, publicKey, options = {}) {
         return runCertifiedCall(this.context, options, (call) => createKeyRecord(call, this, KEY_RECORD_TYPES.signer, encodeAddress(decodeAddress(account)), encodeAddress(decodeAddress(publicKey))));
+    }
+    findRecord(request) {
+        return this.host.machine.sales.get(getSaleKey(request))?.record;
     }
     async waitUntilIdle(options = {}) {
         await this.#runCall((call) => ({ type: "idleWait", call }), options);

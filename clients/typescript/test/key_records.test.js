@@ -1,0 +1,58 @@
+import assert from "node:assert/strict";
+import { json } from "node:stream/consumers";
+import { test } from "node:test";
+import * as voltra from "../dist/index.js";
+import { attestOutcome, network as baseNetwork, proveAccounts, startGateways } from "./fixture.js";
+import { createStorage } from "./memory_storage.js";
+
+const [account, recovery, successor] = await Promise.all([1, 2, 3].map(voltra.Key.deriveTestWallet));
+const network = Object.assign(baseNetwork, { getMinFirstDeposit: () => 100n });
+
+/** Returns the wallet of recovery. Its gateway answers as gateway.mode says, and refuses each void and each payment to successor. */
+async function openRecoveryWallet(context, mode) {
+  context.mock.timers.enable({ apis: ["Date"], now: Date.now() });
+  const [gateway, accounts, refusedIds] = [{ mode }, [[account.address, 1000n, 0n], [recovery.address, 1000n, 0n]], new Set()];
+  const gateways = await startGateways(context, [async (url, request) => {
+    if (url.pathname.endsWith("/status")) return { network_id: network.id };
+    if (url.pathname.includes("/sales/")) return { payments: [] };
+    if (request.method === "GET") return url.pathname.endsWith("/proof") ? proveAccounts(accounts)(url) : { balance: "1000", next_sequence: "0" };
+    const body = await json(request);
+    const signed = voltra.parsePayment(JSON.stringify({ signature: "00".repeat(64), ...(body.payment ?? body) }));
+    const id = await voltra.computePaymentId(network.id, signed);
+    if (body.payment || signed.payee === successor.address) refusedIds.add(id);
+    if (gateway.mode !== "loses requests" && !refusedIds.has(id) && !accounts.some(([address]) => address === signed.payee)) accounts.push([signed.payee, signed.amount, 0n]);
+    gateway.onPayment?.();
+    return gateway.mode === "correct" ? attestOutcome(id, refusedIds.has(id) ? "refused" : "final", [...Array(10).keys()]) : new Promise(() => {});
+  }]);
+  const wallet = await new voltra.Client({ network, gateways }).openWallet({ key: recovery, storage: createStorage() });
+  context.after(() => wallet.close());
+  return { gateway, wallet };
+}
+
+/** Calls replaceKey, and aborts it once the gateway has its payment. */
+async function interruptReplacement(wallet, gateway) {
+  const abort = new AbortController();
+  gateway.onPayment = () => abort.abort();
+  await assert.rejects(wallet.replaceKey(account.address, successor.publicKey, { signal: abort.signal }), voltra.OutcomeUnknownError);
+}
+
+test("a repeated replacement succeeds once after a lost answer", async (context) => {
+  const { gateway, wallet } = await openRecoveryWallet(context, "loses answers");
+  await interruptReplacement(wallet, gateway);
+  gateway.mode = "correct";
+  await wallet.replaceKey(account.address, successor.publicKey);
+  await assert.rejects(wallet.replaceKey(account.address, successor.publicKey), voltra.KeyRecordedError);
+});
+
+test("a key is replaced after a cancelled payment", async (context) => {
+  const { gateway, wallet } = await openRecoveryWallet(context, "loses requests");
+  await interruptReplacement(wallet, gateway);
+  gateway.mode = "correct";
+  await wallet.cancelPayments(wallet.listPending().map(({ paymentId }) => paymentId));
+  assert.equal((await wallet.replaceKey(account.address, successor.publicKey)).status, "final");
+});
+
+test("a recovery account is reported as set without its funds", async (context) => {
+  const { wallet } = await openRecoveryWallet(context, "correct");
+  await assert.rejects(wallet.setRecoveryAccount(account.address, successor.address), voltra.RecoveryUnfundedError);
+});
