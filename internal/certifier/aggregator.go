@@ -62,6 +62,10 @@ type aggregation struct {
 	waiting []waitingRequest
 }
 
+// waitingRequestLimits counts the waitingRequests of one lane in one epoch. Only a checkpoint frees those of a batch that
+// nobody signs. An aggregation without a statement has one, so this also bounds those.
+var waitingRequestLimits = peerbudget.Limits{Reserved: 32, Shared: 1 << 14}
+
 type waitingRequest struct {
 	request
 	gateway protocol.ValidatorIndex
@@ -97,8 +101,15 @@ func (c *Certifier) handleRequest(now time.Time, from protocol.ValidatorIndex, s
 	if reader.Finish() != nil || len(received.indexes) == 0 || !slices.Contains(state.aggregators, c.config.Self) || !c.answers.Acquire(from, 1) {
 		return
 	}
+	offset := -1
+	if batch := state.aggregations[subject]; batch != nil {
+		offset = slices.IndexFunc(batch.waiting, func(waiting waitingRequest) bool { return waiting.gateway == from })
+	}
+	if offset < 0 && !state.waitingRequests.Acquire(from, 1) {
+		return
+	}
 	batch := state.getAggregation(subject)
-	if offset := slices.IndexFunc(batch.waiting, func(waiting waitingRequest) bool { return waiting.gateway == from }); offset >= 0 {
+	if offset >= 0 {
 		earlier := batch.waiting[offset]
 		batch.waiting = slices.Delete(batch.waiting, offset, offset+1)
 		for index := range received.held {
@@ -141,7 +152,12 @@ func (c *Certifier) answerRequests(now time.Time, state *laneState, subject *bat
 		index := slices.Index(selections, selected)
 		recipients[index] = append(recipients[index], waiting.gateway)
 	}
-	batch.waiting = slices.DeleteFunc(batch.waiting, func(waiting waitingRequest) bool { return len(waiting.indexes) == 0 })
+	batch.waiting = slices.DeleteFunc(batch.waiting, func(waiting waitingRequest) bool {
+		if len(waiting.indexes) == 0 {
+			state.waitingRequests.Release(waiting.gateway, 1)
+		}
+		return len(waiting.indexes) == 0
+	})
 	for index := range selections {
 		for _, message := range encodeAnswers(state.lane, subject, batch.listGroups(&selections[index]), c.config.MaxMessageBytes) {
 			c.config.Actions.Send(message, recipients[index]...)

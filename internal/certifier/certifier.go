@@ -80,8 +80,9 @@ type laneState struct {
 	// batches is this validator's chain, by height, while the epoch is live.
 	batches []*batchState
 	// aggregations is empty unless this validator is an aggregator. createdCounts counts those that each member has begun.
-	aggregations  map[batchcert.Subject]*aggregation
-	createdCounts [params.MaxCommitteeSize]int32
+	aggregations    map[batchcert.Subject]*aggregation
+	createdCounts   [params.MaxCommitteeSize]int32
+	waitingRequests *peerbudget.Budget
 }
 
 // New returns a Certifier for the epochs after checkpoint applied.
@@ -142,7 +143,9 @@ func (c *Certifier) findLane(key laneKey) *laneState {
 		if int(key.lane) >= members.LaneCount || !c.isServed(key.epoch) || members.Parameters.IsSampleComplete() {
 			return nil
 		}
-		state = &laneState{laneKey: key, aggregators: ListAggregators(members, key.epoch, key.lane), aggregations: map[batchcert.Subject]*aggregation{}}
+		state = &laneState{
+			laneKey: key, aggregators: ListAggregators(members, key.epoch, key.lane), aggregations: map[batchcert.Subject]*aggregation{}, waitingRequests: peerbudget.New(waitingRequestLimits),
+		}
 		c.lanes[key] = state
 	}
 	if state.seed == nil && c.seeds[key.epoch] != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync/atomic"
 
@@ -71,12 +72,21 @@ func (c *keyChunk) getKey(position uint32) payment.Address {
 	if c.mapping == nil {
 		return c.keys[position]
 	}
-	expected, pair := c.checksums[position/2], keyPair(c.keys[position&^1:])
-	runtime.KeepAlive(c)
-	if pair.computeChecksum() != expected {
+	pair, isReadable := c.readPair(position)
+	if !isReadable || pair.computeChecksum() != c.checksums[position/2] {
 		panic(fmt.Sprintf("ledger: %s was damaged while it was in use; the next start repairs it", c.mapping.Path))
 	}
 	return pair[position%2]
+}
+
+// readPair reports the memory fault of a truncated or unreadable file, which would end the process without the file's path.
+func (c *keyChunk) readPair(position uint32) (pair keyPair, isReadable bool) {
+	mapped := (*keyPair)(c.keys[position&^1:])
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() { isReadable = recover() == nil }()
+	pair = *mapped
+	runtime.KeepAlive(c)
+	return pair, true
 }
 
 func (c *createdKeys) getChunk(chunk int) *atomic.Pointer[keyChunk] {

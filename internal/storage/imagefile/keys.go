@@ -39,7 +39,11 @@ type KeyFile struct {
 }
 
 // keyWindow owns a memory mapping, which is removed once the keyWindow is unreachable.
-type keyWindow struct{ memory []byte }
+type keyWindow struct {
+	memory []byte
+	// inode tells a file that has replaced the mapped one.
+	inode uint64
+}
 
 // NewKeyFile returns the key file at path. The first WriteChunk creates it.
 func NewKeyFile(fileSystem vfs.FS, path string) *KeyFile {
@@ -94,19 +98,23 @@ func (k *KeyFile) ReadVerifiedChunk(manifest *ledger.Manifest, index int) ([]byt
 func (k *KeyFile) MapChunk(position int) (mapping *ledger.KeyMapping, err error) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
+	file, err := k.fileSystem.Open(k.path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	if file.Fd() == vfs.InvalidFd { // The file system is in memory.
+		mapping = &ledger.KeyMapping{Content: make([]byte, ledger.KeyChunkSize), Path: k.path}
+		return mapping, k.ReadChunk(position, mapping.Content)
+	}
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+		return nil, fmt.Errorf("stat %s: %w", k.path, err)
+	}
 	window := k.windows[position/chunksPerWindow]
-	if window == nil {
-		var file vfs.File
-		if file, err = k.fileSystem.Open(k.path); err != nil {
-			return nil, err
-		}
-		defer func() { err = errors.Join(err, file.Close()) }()
-		if file.Fd() == vfs.InvalidFd { // The file system is in memory.
-			mapping = &ledger.KeyMapping{Content: make([]byte, ledger.KeyChunkSize), Path: k.path}
-			return mapping, k.ReadChunk(position, mapping.Content)
-		}
+	if window == nil || window.inode != status.Ino { // The mapping keeps the inode in use, so no other file gets its number.
 		const windowSize = chunksPerWindow * ledger.KeyChunkSize
-		window = &keyWindow{}
+		window = &keyWindow{inode: status.Ino}
 		if window.memory, err = unix.Mmap(int(file.Fd()), int64(position/chunksPerWindow)*windowSize, windowSize, unix.PROT_READ, unix.MAP_SHARED); err != nil {
 			return nil, fmt.Errorf("map %s: %w", k.path, err)
 		}
