@@ -184,7 +184,7 @@ func (l *fakeLedger) serveCheckpoint(writer http.ResponseWriter, request *http.R
 				snapshot.state, snapshot.header = version.state, *version.state.GetHeader()
 			}
 		}
-		header, epochStart := &snapshot.header, l.startTime.Add(time.Duration(number)*fakeEpochDuration)
+		header, epochStart := &snapshot.header, l.startTime.Add(l.clockOffset+time.Duration(number)*fakeEpochDuration)
 		header.Number, header.PreviousTimeMillis, header.TimeMillis = number, uint64(epochStart.UnixMilli()), uint64(epochStart.Add(fakeEpochDuration).UnixMilli())
 		header.PreviousTimeFloorMillis, header.TimeFloorMillis = header.PreviousTimeMillis, header.TimeMillis
 		snapshot.certificate, l.checkpoints[number] = l.buildCertificate(header, l.quorum), snapshot

@@ -119,7 +119,8 @@ func (c *Client) EndorseReserve(ctx context.Context, key *payment.Key, reserve p
 	case account.Balance == 0:
 		return payment.Endorsement{}, ErrReserveEmpty
 	case !account.hasCurrentCheckpoint:
-		return payment.Endorsement{}, fmt.Errorf("%w: the newest checkpoint with the reserve is that of %s", ErrUnproven, account.Checkpoint.Cutoff.Format(time.RFC3339))
+		return payment.Endorsement{}, fmt.Errorf("%w: the newest checkpoint with the reserve is that of %s%s",
+			ErrUnproven, account.Checkpoint.Cutoff.Format(time.RFC3339), c.checks.describeClock())
 	default:
 		return key.SignEndorsement(c.config.Network.GetID(), reserve, account.Balance, account.Deadline), nil
 	}

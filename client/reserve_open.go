@@ -17,6 +17,8 @@ const (
 	maxConcurrentRegisterReads = 8
 	// depositLifetime outlasts the last epoch of a deposit. Between an earlier expiry and that epoch, it could neither apply nor be refused.
 	depositLifetime = 24 * time.Hour
+	// maxClockLead tolerates a clock that is set to another time zone.
+	maxClockLead = 27 * time.Hour
 )
 
 // reserveOpening is one call of ReserveFile.Open. It reads the ledger, sends the one payment that is missing, and reads again,
@@ -167,9 +169,22 @@ func (o *reserveOpening) readEvidence(ctx context.Context, previous endedPayment
 	return evidence, err
 }
 
+// readLatestNumber precedes each payment. Callers compute the deadline by the device's clock, and nothing shortens a lock.
+func (o *reserveOpening) readLatestNumber(ctx context.Context) (uint64, error) {
+	header, err := o.client.fetchHeader(ctx, nil)
+	if err != nil {
+		return 0, err
+	}
+	if measureAge(header.TimeMillis) > maxClockLead {
+		return 0, fmt.Errorf("%w: this device's clock shows %s, and the newest certified checkpoint is of %s; check the clock",
+			ErrUnproven, payment.FormatTime(uint64(time.Now().Unix())), payment.FormatTime(header.TimeMillis/1000))
+	}
+	return header.Number, nil
+}
+
 // sendDeposit continues the deposit of an earlier call, if the file has one. After its last epoch, only the balance matters.
 func (o *reserveOpening) sendDeposit(ctx context.Context) (endedPayment, error) {
-	latest, err := o.client.GetLatestCheckpoint(ctx)
+	latestNumber, err := o.readLatestNumber(ctx)
 	if err != nil {
 		return endedPayment{}, err
 	}
@@ -178,14 +193,14 @@ func (o *reserveOpening) sendDeposit(ctx context.Context) (endedPayment, error) 
 		if amount := state.computeDeposit(o.amount); state.Deposit == nil && amount > 0 {
 			state.Deposit = &pendingDeposit{
 				Amount: amount, TargetBalance: state.Balance + amount, Reference: reference,
-				ExpiresAt: uint64(time.Now().Add(depositLifetime).Unix()), LastEpoch: payment.ComputeLastEpoch(latest.Number, transferLifetime),
+				ExpiresAt: uint64(time.Now().Add(depositLifetime).Unix()), LastEpoch: payment.ComputeLastEpoch(latestNumber, transferLifetime),
 			}
 		}
 	}); err != nil || o.state.Deposit == nil {
 		return endedPayment{}, err
 	}
 	deposit := *o.state.Deposit
-	if latest.Number >= deposit.LastEpoch {
+	if latestNumber >= deposit.LastEpoch {
 		return endedPayment{reference: deposit.Reference, epoch: deposit.LastEpoch}, nil
 	}
 	_, result, err := o.wallet.Send(ctx, payment.Request{
@@ -210,14 +225,14 @@ func (o *reserveOpening) startLock(ctx context.Context, account Account) (endedP
 	if account.Balance == 0 && o.state.Balance == 0 {
 		return endedPayment{}, ErrReserveEmpty
 	}
-	lastEpoch, err := o.client.ComputeLastEpoch(ctx, reservePaymentLifetime)
+	latestNumber, err := o.readLatestNumber(ctx)
 	if err != nil {
 		return endedPayment{}, err
 	}
 	var lock *pendingLock
 	if err := o.editState(func(state *reserveState) {
 		if state.Lock == nil && state.Deadline == o.state.Deadline && state.Checkpoint.Number == account.Checkpoint.Number {
-			lock = state.beginLock(o.deadline, lastEpoch, account, time.Now())
+			lock = state.beginLock(o.deadline, payment.ComputeLastEpoch(latestNumber, reservePaymentLifetime), account, time.Now())
 			state.Lock = lock
 		}
 	}); err != nil || lock == nil {

@@ -212,3 +212,14 @@ func TestDeclinedDepositIsNotRepeated(t *testing.T) {
 		f.requireReserve("reserve", 2000, testTerm)
 	})
 }
+
+// The checkpoints and their epochs go on, but their time is ten years before that of the device.
+func TestFastClockLocksNoReserve(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		time.Sleep(11 * 365 * 24 * time.Hour)
+		f.startTime, f.clockOffset = time.Now().Add(-fakeEpoch*fakeEpochDuration), -10*365*24*time.Hour
+		_, err := f.openReserve("reserve", 2000, time.Now().Add(testTerm))
+		require.ErrorContains(t, err, "check the clock")
+		require.Zero(t, f.readAccount(f.reserve.ComputeAddress()))
+	})
+}

@@ -3,6 +3,7 @@ import { type Account, queryAccountAt, queryCertifiedAccount } from "./account.j
 import { CheckpointReader, POLL_INTERVAL_MILLIS } from "./checkpoint.js";
 import type { WaitOptions } from "./client.js";
 import { DeclinedError, RefusedError } from "./errors.js";
+import type { Header } from "./header.js";
 import { runWithTimeout, waitMillis } from "./http.js";
 import { type SignedPayment, computePaymentId } from "./payment.js";
 import { computeLastEpoch } from "./ranged.js";
@@ -80,12 +81,12 @@ export class CertifiedCall {
     });
   }
 
-  async readLatestNumber(): Promise<number> {
-    return (await this.#repeatRead(() => this.#createReader().getHeader())).checkpoint.number;
+  readLatestHeader(): Promise<Header> {
+    return this.#repeatRead(() => this.#createReader().getHeader());
   }
 
   async computeLastEpoch(lifetimeSeconds: number): Promise<number> {
-    return computeLastEpoch(await this.readLatestNumber(), lifetimeSeconds);
+    return computeLastEpoch((await this.readLatestHeader()).checkpoint.number, lifetimeSeconds);
   }
 
   /** Returns the submission of a payment of a reserve. */

@@ -79,7 +79,7 @@ export async function createKeyRecord(call: CertifiedCall, wallet: Wallet, type:
 
 export async function setRecoveryAccount(call: CertifiedCall, wallet: Wallet, account: string, recovery: string): Promise<Result> {
   if (recovery === account) throw new RangeError("the recovery account must differ from the account");
-  const latestNumber = await call.readLatestNumber();
+  const latestNumber = (await call.readLatestHeader()).checkpoint.number;
   const [deposit, funds] = [call.context.network.getMinFirstDeposit(), await call.readAccount(recovery, latestNumber)];
   const type = account === wallet.address ? KEY_RECORD_TYPES.firstRecovery : KEY_RECORD_TYPES.nextRecovery;
   const result = await createKeyRecord(call, wallet, type, account, recovery).catch((error) => (error instanceof KeyRecordedError ? error : Promise.reject(error)));

@@ -91,6 +91,14 @@ test("a cancelled deposit blocks no later one", async (context) => {
   assert.equal((await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS, payer)).available, 2000n);
 });
 
+test("a fast clock locks no reserve", async (context) => {
+  const ledger = await startLedger(context);
+  ledger.replay = await ledger.proveState();
+  ledger.passSeconds(365 * 24 * HOUR_SECONDS);
+  await assert.rejects(ledger.fundReserve(await ledger.openStorage(), 2000n, HOUR_SECONDS), /check the clock/);
+  assert.equal(ledger.balance, 0n);
+});
+
 test("old proofs deny no rider", async (context) => {
   const [ledger, journal] = [await startLedger(context), createStorage()];
   const wallet = await ledger.openStorage();

@@ -16,6 +16,8 @@ import { DEADLINE_REGISTER, computeRegisterAddress, signLock } from "./payments.
 import { type PendingLock, type ReserveState, computeDeposit } from "./state.js";
 
 const MAX_CONCURRENT_REGISTER_READS = 8;
+/** Tolerates a clock that is set to another time zone. */
+const MAX_CLOCK_LEAD_MILLIS = 27 * 3600 * 1000;
 /** Another lock can succeed after these declines. */
 const TRANSIENT_LOCK_CODES = ["expired", "insufficient_funds"];
 
@@ -91,9 +93,16 @@ export class ReserveOpening {
     return { registers, account, deadline: Number(register.nextSequence) };
   }
 
+  /** Precedes each payment. Callers compute the deadline by the device's clock, and nothing shortens a lock. */
+  async #readLatestNumber(): Promise<number> {
+    const { checkpoint, timeMillis } = await this.call.readLatestHeader();
+    if (Date.now() - timeMillis <= MAX_CLOCK_LEAD_MILLIS) return checkpoint.number;
+    throw new ReserveError("unproven", `this device's clock shows ${formatTime(getNowSeconds())}, and the newest certified checkpoint is of ${formatTime(Math.floor(timeMillis / 1000))}; check the clock`);
+  }
+
   /** Continues the deposit of an earlier call, if the state has one. After its last epoch, only the balance matters. */
   async #sendDeposit(): Promise<EndedPayment> {
-    const [latestNumber, newReference] = [await this.call.readLatestNumber(), createReference()];
+    const [latestNumber, newReference] = [await this.#readLatestNumber(), createReference()];
     const deposit = await this.store.editState((state) => {
       const amount = computeDeposit(state, this.amount);
       if (amount === 0n) return undefined;
@@ -120,7 +129,7 @@ export class ReserveOpening {
 
   /** Records and sends the next lock, unless a concurrent call has changed the state since account was read. */
   async #startLock(account: Account, ownDeadline: number): Promise<EndedPayment> {
-    const lastEpoch = await this.call.computeLastEpoch(RESERVE_PAYMENT_LIFETIME_SECONDS);
+    const lastEpoch = computeLastEpoch(await this.#readLatestNumber(), RESERVE_PAYMENT_LIFETIME_SECONDS);
     const lock = await this.store.editState((state) => {
       if (state.lock || state.deadline !== ownDeadline || state.checkpoint.number !== account.checkpoint?.number) return undefined;
       return (state.lock = beginLock(state, this.deadline, lastEpoch, account, getNowSeconds()));

@@ -67,11 +67,11 @@ export class CertifiedCall {
             throw new Error(`it reports that account ${address} does not exist, which ${requiredCount} gateways must`);
         });
     }
-    async readLatestNumber() {
-        return (await this.#repeatRead(() => this.#createReader().getHeader())).checkpoint.number;
+    readLatestHeader() {
+        return this.#repeatRead(() => this.#createReader().getHeader());
     }
     async computeLastEpoch(lifetimeSeconds) {
-        return computeLastEpoch(await this.readLatestNumber(), lifetimeSeconds);
+        return computeLastEpoch((await this.readLatestHeader()).checkpoint.number, lifetimeSeconds);
     }
     async createSubmission(signed) {
         return new Submission(this.context, signed, await computePaymentId(this.context.network.id, signed), signed, this.options);

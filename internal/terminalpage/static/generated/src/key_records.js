@@ -59,7 +59,7 @@ export async function createKeyRecord(call, wallet, type, account, key) {
 export async function setRecoveryAccount(call, wallet, account, recovery) {
     if (recovery === account)
         throw new RangeError("the recovery account must differ from the account");
-    const latestNumber = await call.readLatestNumber();
+    const latestNumber = (await call.readLatestHeader()).checkpoint.number;
     const [deposit, funds] = [call.context.network.getMinFirstDeposit(), await call.readAccount(recovery, latestNumber)];
     const type = account === wallet.address ? KEY_RECORD_TYPES.firstRecovery : KEY_RECORD_TYPES.nextRecovery;
     const result = await createKeyRecord(call, wallet, type, account, recovery).catch((error) => (error instanceof KeyRecordedError ? error : Promise.reject(error)));

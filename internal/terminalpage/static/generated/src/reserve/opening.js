@@ -11,6 +11,7 @@ import { applyEvidence, beginLock, endLock, listRegisters } from "./ownership.js
 import { DEADLINE_REGISTER, computeRegisterAddress, signLock } from "./payments.js";
 import { computeDeposit } from "./state.js";
 const MAX_CONCURRENT_REGISTER_READS = 8;
+const MAX_CLOCK_LEAD_MILLIS = 27 * 3600 * 1000;
 const TRANSIENT_LOCK_CODES = ["expired", "insufficient_funds"];
 const getNowSeconds = () => Math.floor(Date.now() / 1000);
 export class ReserveOpening {
@@ -74,8 +75,14 @@ export class ReserveOpening {
         const register = await call[isLocked ? "readExistingAccount" : "readAccountOrAbsence"](await computeRegisterAddress(address, DEADLINE_REGISTER), account.checkpoint.number);
         return { registers, account, deadline: Number(register.nextSequence) };
     }
+    async #readLatestNumber() {
+        const { checkpoint, timeMillis } = await this.call.readLatestHeader();
+        if (Date.now() - timeMillis <= MAX_CLOCK_LEAD_MILLIS)
+            return checkpoint.number;
+        throw new ReserveError("unproven", `this device's clock shows ${formatTime(getNowSeconds())}, and the newest certified checkpoint is of ${formatTime(Math.floor(timeMillis / 1000))}; check the clock`);
+    }
     async #sendDeposit() {
-        const [latestNumber, newReference] = [await this.call.readLatestNumber(), createReference()];
+        const [latestNumber, newReference] = [await this.#readLatestNumber(), createReference()];
         const deposit = await this.store.editState((state) => {
             const amount = computeDeposit(state, this.amount);
             if (amount === 0n)
@@ -106,7 +113,7 @@ export class ReserveOpening {
         }
     }
     async #startLock(account, ownDeadline) {
-        const lastEpoch = await this.call.computeLastEpoch(RESERVE_PAYMENT_LIFETIME_SECONDS);
+        const lastEpoch = computeLastEpoch(await this.#readLatestNumber(), RESERVE_PAYMENT_LIFETIME_SECONDS);
         const lock = await this.store.editState((state) => {
             if (state.lock || state.deadline !== ownDeadline || state.checkpoint.number !== account.checkpoint?.number)
                 return undefined;
