@@ -62,4 +62,3 @@ A standby with an empty directory was ready 4.9 s after its start in two runs, a
 - A standby does not follow before its start, because peers keep one session for a key. With many accounts, its takeover includes a state sync.
 - A disk that matches its register still takes the stale test, because the register does not cover the reservations file. So the waits of unconfirmed disks remain.
 - A resumed memory snapshot repeats transport nonces. Snapshots with memory are tested only as clones of the guard.
-- KB506: with the fix of KB504 and real etcd, the first disk matched its register, but became stale in the one run that was inspected. By the code, the standby sends a reservation that the first disk lacks, which R13 takes for a rollback. A stale disk could omit it, as with long reservations. That changes R13, and is not built.

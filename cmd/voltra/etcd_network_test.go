@@ -255,10 +255,7 @@ func TestEtcdStaleStandbyLeavesTheFirstDiskCurrent(t *testing.T) {
 	require.NoError(t, f.StartValidators(0))
 	waitForStatus(t, f.urls[0], "has loaded its disk", func(status *api.Status) bool { return status.Checkpoint > 0 })
 	require.Contains(t, fetchOptionalText(http.DefaultClient, f.urls[0]+"/metrics"), "\nvoltra_behind_register 0")
-	f.KillValidators(0)
-	runNodeCommand(t, first.ConfigPath, "vouch --disk-is-current", "") // KB506. A disk that is behind its register refuses this.
-	require.NoError(t, f.StartValidators(0))
-	require.NoError(t, f.WaitUntilVoting(newTestContext(t), 0, 1))
+	require.NoError(t, f.WaitUntilVoting(newTestContext(t), 0, 1), "KB506: it needs no vouch")
 	f.finalizePayment(1, 0, newTestPayment(0, 1, 1))
 }
 

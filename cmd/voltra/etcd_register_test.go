@@ -125,11 +125,22 @@ func TestEtcdWithTLSAndPassword(t *testing.T) {
 		waitForDiagnosisCode(t, configuration.API.GetLocalURL(), "register_unreachable")
 		startTestProcess(t, cluster.commands[0])
 		waitForDiagnosisCode(t, configuration.API.GetLocalURL(), "healthy")
+
+		// KB1433: a changed password needs no restart.
+		nextPassword := rand.Text()
+		rootClient, err := clientv3.New(clientv3.Config{Endpoints: cluster.endpoints, TLS: tlsConfig, Username: "root", Password: password})
+		require.NoError(t, err)
+		defer func() { _ = rootClient.Close() }()
+		_, err = rootClient.UserChangePassword(t.Context(), "root", nextPassword)
+		require.NoError(t, err)
+		waitForDiagnosisCode(t, configuration.API.GetLocalURL(), "register_unreachable")
+		require.NoError(t, os.WriteFile(passwordPath, []byte(nextPassword), 0o600))
+		waitForDiagnosisCode(t, configuration.API.GetLocalURL(), "healthy")
 	})
 }
 
 // KB1417: the newcomer's first start needs the register, and only that start learns of its admission.
-func TestNewcomerCreatesItsRegisterBeforeItsFirstStart(t *testing.T) {
+func TestEtcdNewcomerCreatesItsRegisterBeforeItsFirstStart(t *testing.T) {
 	t.Parallel()
 	cluster, files := startEtcd(t, 1, "http", http.DefaultClient), initializeNode(t)
 	saveTestGenesis(t, files.GenesisPath, 1, initializeNode(t).Descriptor)

@@ -19,6 +19,8 @@ type EtcdOptions struct {
 	// TLS is nil for plain HTTP.
 	TLS                *tls.Config
 	Username, Password string
+	// LoadCredentials, if not nil, replaces TLS and Password before each connection, so that a repaired file needs no restart.
+	LoadCredentials func(*EtcdOptions) error
 	// ConnectTimeout replaces RequestTimeout for the first request to a member, which includes the handshakes and the authentication.
 	RequestTimeout, ConnectTimeout time.Duration
 }
@@ -34,6 +36,9 @@ type EtcdRegister struct {
 	client *clientv3.Client
 	// callError is the result of the last gRPC call of the current request.
 	callError error
+	// writtenValue is that of the last successful CompareAndSwap, and writtenRevision the key's revision then.
+	writtenValue    string
+	writtenRevision int64
 }
 
 // NewEtcdRegister returns a register without connecting to it.
@@ -49,20 +54,42 @@ func (r *EtcdRegister) LoadValue() (string, error) {
 }
 
 // CompareAndSwap implements Register. It compares values, because a restore of etcd reuses revisions.
+//
+// An owner writes more often than a distant standby can read and write. So a process that expects another's value and fails
+// *touches* the key: it raises the revision, and keeps the value. An owner that finds its value touched delays that write
+// for two request timeouts, in which the other's next attempt succeeds. A touch only delays, so R19 does not depend on it.
 func (r *EtcdRegister) CompareAndSwap(expected, next string) (string, error) {
+	value, err := r.compareAndSwapOnce(expected, next)
+	if err == nil && value == expected && value != next {
+		time.Sleep(2 * r.options.RequestTimeout)
+		r.writtenValue = ""
+		return r.compareAndSwapOnce(expected, next)
+	}
+	return value, err
+}
+
+func (r *EtcdRegister) compareAndSwapOnce(expected, next string) (string, error) {
 	key := r.options.Key
-	condition, write := clientv3.Compare(clientv3.Value(key), "=", expected), clientv3.OpPut(key, next)
-	if expected == "" {
-		condition = clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
+	conditions, write := []clientv3.Cmp{clientv3.Compare(clientv3.Value(key), "=", expected)}, clientv3.OpPut(key, next)
+	onFailure := []clientv3.Op{clientv3.OpGet(key)}
+	switch expected {
+	case "":
+		conditions[0] = clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
+	case r.writtenValue:
+		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(key), "=", r.writtenRevision))
+	default:
+		exists, touch := clientv3.Compare(clientv3.CreateRevision(key), ">", 0), clientv3.OpPut(key, "", clientv3.WithIgnoreValue())
+		onFailure = append(onFailure, clientv3.OpTxn([]clientv3.Cmp{exists}, []clientv3.Op{touch}, nil))
 	}
 	if next == "" {
 		write = clientv3.OpDelete(key)
 	}
-	response, err := r.runOperation(clientv3.OpTxn([]clientv3.Cmp{condition}, []clientv3.Op{write}, []clientv3.Op{clientv3.OpGet(key)}))
+	response, err := r.runOperation(clientv3.OpTxn(conditions, []clientv3.Op{write}, onFailure))
 	if err != nil {
 		return "", err
 	}
 	if response.Txn().Succeeded {
+		r.writtenValue, r.writtenRevision = next, response.Txn().Header.Revision
 		return next, nil
 	}
 	if found := response.Txn().Responses[0].GetResponseRange().Kvs; len(found) > 0 {
@@ -80,6 +107,11 @@ func (r *EtcdRegister) recordCallError(ctx context.Context, method string, reque
 func (r *EtcdRegister) runOperation(operation clientv3.Op) (response clientv3.OpResponse, err error) {
 	options := &r.options
 	endpoint, deadline := options.Endpoints[r.endpointIndex], time.Now().Add(options.RequestTimeout)
+	if r.client == nil && options.LoadCredentials != nil {
+		if err := options.LoadCredentials(options); err != nil {
+			return response, err
+		}
+	}
 	if r.callError = nil; r.client == nil {
 		deadline = time.Now().Add(options.ConnectTimeout)
 		r.client, err = clientv3.New(clientv3.Config{

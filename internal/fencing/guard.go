@@ -15,6 +15,9 @@ import (
 // maxAttemptCount covers two failed etcd members and the election of a new leader.
 const maxAttemptCount = 4
 
+// maxTakeoverWriteCount returns control to the caller, which can have to stop. An owner of an earlier release yields to no takeover.
+const maxTakeoverWriteCount = 16
+
 // Log is the write-ahead log of an open data directory.
 type Log interface {
 	AppendRecords([]protocol.Record) error
@@ -81,7 +84,10 @@ func (g *Guard) AcquireRegister(log Log, records []protocol.Record, registerID s
 	g.Log, g.logHash = log, sha256.New()
 	g.hashRecords(records)
 	value, err := g.loadValue()
-	for isWritten := false; err == nil && !isWritten; { // The previous owner can write between two requests.
+	for isWritten, writeCount := false, 0; err == nil && !isWritten; writeCount++ { // The previous owner can write between two requests.
+		if writeCount == maxTakeoverWriteCount {
+			return 0, fmt.Errorf("%w: its owner has replaced the value before each of %d writes", ErrUnreachable, writeCount)
+		}
 		var current state
 		if current, err = g.decodeAcquirable(value); err != nil {
 			return 0, err

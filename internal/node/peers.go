@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/api"
+	"voltra.dev/voltra/internal/fencing"
 	"voltra.dev/voltra/internal/governance"
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/membership"
@@ -182,7 +183,7 @@ func (n *node) checkPeerID() error {
 	}
 	isIsolated := answeringCount <= view.members.Parameters.FaultyCount && time.Since(n.health.startTime) >= startDuration
 	peerID, hasChanged := n.findNewPeerID(n.peers.applied.Load().state, n.peers.hints.Load(), isIsolated)
-	if !hasChanged {
+	if !hasChanged || errors.Is(n.health.getRegisterFailure(), fencing.ErrFenced) { // A restart would fence the successor.
 		return nil
 	}
 	n.logger.Warn("the peers know this validator's key by another peer ID, so it restarts", "peer_id", peerID)

@@ -24,7 +24,7 @@ const (
 )
 
 // openRegister reads the files that settings names, and does not connect.
-func openRegister(settings *config.Fencing, identity *Identity) (_ *fencing.EtcdRegister, err error) {
+func openRegister(settings *config.Fencing, identity *Identity) (*fencing.EtcdRegister, error) {
 	if !settings.IsEnabled() {
 		return nil, errors.New("fencing.endpoints is empty, expected the URLs of an etcd cluster")
 	}
@@ -32,19 +32,25 @@ func openRegister(settings *config.Fencing, identity *Identity) (_ *fencing.Etcd
 		Endpoints: settings.Endpoints, Username: settings.Username, RequestTimeout: registerRequestTimeout, ConnectTimeout: registerConnectTimeout,
 		Key: fmt.Sprintf("%s%s/%x", settings.KeyPrefix, identity.Genesis.NetworkID, keyring.DerivePublicKey(identity.Seed)),
 	}
+	options.LoadCredentials = func(loaded *fencing.EtcdOptions) error { return loadRegisterCredentials(settings, loaded) }
+	if err := options.LoadCredentials(&options); err != nil {
+		return nil, err
+	}
+	return fencing.NewEtcdRegister(options), nil
+}
+
+func loadRegisterCredentials(settings *config.Fencing, options *fencing.EtcdOptions) (err error) {
 	if settings.PasswordPath != "" {
 		password, err := inputfile.ReadText(settings.PasswordPath, maxPasswordFileBytes)
 		if err != nil {
-			return nil, fmt.Errorf("fencing.password_path: %w", err)
+			return fmt.Errorf("fencing.password_path: %w", err)
 		}
 		options.Password = strings.TrimRight(string(password), "\r\n")
 	}
 	if settings.UsesTLS() {
-		if options.TLS, err = loadRegisterTLS(settings); err != nil {
-			return nil, err
-		}
+		options.TLS, err = loadRegisterTLS(settings)
 	}
-	return fencing.NewEtcdRegister(options), nil
+	return err
 }
 
 func loadRegisterTLS(settings *config.Fencing) (*tls.Config, error) {

@@ -179,6 +179,10 @@ func (m *Machine) tickReservation(now time.Time) {
 	if m.collectTables(now); (m.isTestOpen() && !m.isCosigning()) || m.isWritingMark() {
 		return
 	}
+	// R19: the register still names another disk, whose stale test would take this reservation for a proof of its rollback.
+	if m.getAppliedNumber() < m.config.FirstStampNumber {
+		return
+	}
 	state, self := &m.reservations, m.config.Self
 	if state.long.isEnabled {
 		m.tickLongReservation(now)

@@ -6,4 +6,4 @@
 
 **Fix.** A key with `transport.join_urls` needs no admission for it. It has no cost.
 
-**Test.** `TestNewcomerCreatesItsRegisterBeforeItsFirstStart`.
+**Test.** `TestEtcdNewcomerCreatesItsRegisterBeforeItsFirstStart`.
