@@ -53,6 +53,20 @@ func (c *Coordinator) selectOperations() [][]byte {
 	return c.config.SelectOperations()
 }
 
+// translateSeats returns the indexes in next of the seats at indexes of previous, in ascending order. So new keys lift no ban, as in a handover.
+func translateSeats(indexes []protocol.ValidatorIndex, previous, next *membership.Configuration) (translated []protocol.ValidatorIndex) {
+	isListed := make(map[membership.SeatID]bool, len(indexes))
+	for _, index := range indexes {
+		isListed[previous.Validators[index].SeatID] = true
+	}
+	for index := range next.Validators {
+		if isListed[next.Validators[index].SeatID] {
+			translated = append(translated, protocol.ValidatorIndex(index))
+		}
+	}
+	return translated
+}
+
 // translateSchedule converts the schedule of a boundary from the validator indexes of previous to those of next (R12).
 // A role without a holder goes to a reporter of the boundary if possible, because a newcomer seals no batch at first.
 func translateSchedule(schedule ledger.Schedule, previous, next *membership.Configuration, reporters []protocol.ValidatorIndex) ledger.Schedule {
@@ -69,6 +83,9 @@ func translateSchedule(schedule ledger.Schedule, previous, next *membership.Conf
 		return translated
 	}
 	banned, reporters := slices.Sorted(slices.Values(translateIndexes(schedule.Banned))), translateIndexes(reporters)
+	if previous.ProtocolVersion >= wire.Version10 {
+		banned = translateSeats(schedule.Banned, previous, next)
+	}
 	// A lower rank is preferred: the present batchers, the reporters, all others, and last the banned validators.
 	ranks := make([]int, len(next.Validators))
 	for _, group := range []struct {
