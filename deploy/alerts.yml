@@ -9,12 +9,12 @@ groups:
         labels: {severity: critical, fault: validator}
         annotations: {summary: "{{ $labels.instance }} does not answer scrapes."}
       - alert: VoltraIsolated
-        expr: voltra_heard_peers == 0
+        expr: voltra_heard_peers == 0 unless ignoring (code, fault) voltra_diagnosis{code="observing"}
         for: 1m
         labels: {severity: critical, fault: validator}
         annotations: {summary: "{{ $labels.instance }} hears no other validator. Check its UDP and TCP port and its genesis."}
       - alert: VoltraNotVoting
-        expr: voltra_voting == 0
+        expr: voltra_voting == 0 unless ignoring (code, fault) voltra_diagnosis{code="observing"}
         for: 5m
         labels: {severity: critical, fault: validator}
         annotations: {summary: "{{ $labels.instance }} has not voted for 5 minutes."}

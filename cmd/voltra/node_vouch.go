@@ -29,8 +29,9 @@ stale again. A copy of a validator that had not stopped cleanly needs --original
 
 --accept-lost-votes: the directory can lack votes, so this validator counts as faulty
 for the next three checkpoints; above 128 validators, its replies to the others' stale
-tests do so for n/8 + 24. First run every validator until all show the same
-checkpoint. Then use this flag on only as many validators as a quorum lacks.
+tests do so for n/8 + 24. First run every validator until the stale ones show the
+highest checkpoint of any. One that votes can stay below it until the quorum is back.
+Then use this flag on only as many validators as a quorum lacks.
 Until those checkpoints have formed, this validator votes only for one that keeps
 the final payments of every other validator, so all must run. --skip-offline goes on
 without those that do not answer within 10 s. A directory without any checkpoint

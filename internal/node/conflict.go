@@ -85,6 +85,10 @@ func diagnoseCheckpoint(status *api.Status, current *replica.Status, quorum int)
 	case isOverdue && current.BlockReason != "" && status.HeardPeerCount+1 >= quorum:
 		return api.Diagnosis{Fault: api.FaultNetwork, Code: "checkpoint_blocked", Message: fmt.Sprintf(
 			"checkpoint %d has not formed for %d s, although %d others are heard: %s", status.Checkpoint+1, status.CheckpointAgeMillis/1000, status.HeardPeerCount, current.BlockReason)}
+	case current.LacksReservation && (isOverdue || status.Diagnosis.Code == "catching_up") && status.CheckpointAgeMillis > maxCheckpointAge.Milliseconds():
+		return api.Diagnosis{Fault: api.FaultNetwork, Code: "stalled", Message: fmt.Sprintf(
+			"this validator votes, so it applies the checkpoints from %d to %d only once a quorum with confirmed disks runs; a recovery need not wait for it; "+
+				"see \"Stale disks\" in docs/operations.md", status.Checkpoint+1, status.HighestCertificate)}
 	case status.Diagnosis.Code == "catching_up" && status.CheckpointAgeMillis > maxCheckpointAge.Milliseconds():
 		diagnosis := status.Diagnosis
 		diagnosis.Message += "; if every disk with those checkpoints is lost, see \"Stale disks\" in docs/operations.md"

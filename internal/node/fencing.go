@@ -18,6 +18,9 @@ import (
 
 // This file connects the fencing.Guard to the sessions (R19).
 
+// maxRegisterLead exceeds the epochs by which a vote of the present chain can be above a current follower's highest certificate.
+const maxRegisterLead = protocol.LiveEpochCount + maxCheckpointLag
+
 // openGuard sets n.guard if the configuration has a register.
 func (n *node) openGuard() (closeRegister func(), err error) {
 	configuration := n.options.Config
@@ -140,6 +143,10 @@ func (h *health) diagnoseRegister(status *api.Status) api.Diagnosis {
 		return api.Diagnosis{Fault: api.FaultNetwork, Code: "stalled_behind_register", Message: fmt.Sprintf(
 			"no checkpoint forms, and this validator cannot help: its disk has checkpoint %d and lacks registered votes up to epoch %d, which no vouch overrides; "+
 				"see \"Fencing register\" in docs/operations.md", status.Checkpoint, missingVoteEpoch)}
+	case status.Diagnosis.Code == "joining" && status.HighestCertificate > 0 && missingVoteEpoch > status.HighestCertificate+maxRegisterLead:
+		return api.Diagnosis{Fault: api.FaultValidator, Code: "register_ahead", Message: fmt.Sprintf(
+			"the fencing register has votes up to epoch %d, and the network is at checkpoint %d; if the network was restored to an earlier checkpoint, "+
+				"stop every process of this key, and run 'voltra node register reset --discard-registered-votes'", missingVoteEpoch, status.HighestCertificate)}
 	}
 	return status.Diagnosis
 }

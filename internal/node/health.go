@@ -46,6 +46,8 @@ type health struct {
 	archive atomic.Pointer[archive.Archive] // nil unless the validator runs in archive mode
 	// restoreFailure is the error of a restore from the archive, which is not repeated until the next start.
 	restoreFailure atomic.Pointer[error]
+	// admissionWait is the diagnosis of a node that has no peer ID yet, and otherwise nil.
+	admissionWait atomic.Pointer[api.Diagnosis]
 	// registerFailure is nil unless the fencing register is unreachable or has another owner.
 	registerFailure atomic.Pointer[error]
 	// missingVoteEpoch is that of the latest replica.Config.
@@ -181,6 +183,10 @@ func (h *health) getStatus(now time.Time) api.Status {
 		FsyncMillis:            time.Duration(h.lastSync.Load()).Seconds() * 1000,
 	}
 	status.NetworkID, status.State, status.Checkpoint = h.identity.Genesis.NetworkID, current.State.String(), current.Checkpoint
+	if diagnosis := h.admissionWait.Load(); diagnosis != nil {
+		status.Diagnosis = *diagnosis
+		return status
+	}
 	for index := range view.members.Validators {
 		if isRecent(&h.heardOffsets[view.getPeerID(index)], uptime, heardWindow) {
 			status.HeardPeerCount++

@@ -104,29 +104,39 @@ func fetchMembership(ctx context.Context, configuration *config.Config, history 
 // WaitUntilAdmitted returns the Identity of a validator. If its data directory lacks that, it reads the changes in its archive,
 // and then asks transport.join_urls until ctx ends.
 func WaitUntilAdmitted(ctx context.Context, configuration *config.Config, logger *slog.Logger) (*Identity, error) {
-	identity, err := LoadIdentity(configuration)
-	if errors.Is(err, errNotAdmitted) && configuration.Storage.ArchiveDirectory != "" {
-		// After the loss of all data directories, no peer knows of the admission.
-		if identity.findSelfInArchive(configuration.Storage.ArchiveDirectory, logger) {
-			err = nil
-		}
+	identity, needsAdmission, err := loadStoredIdentity(configuration, logger)
+	if needsAdmission {
+		err = identity.pollAdmission(ctx, configuration, logger, func(error) {})
 	}
-	if !errors.Is(err, errNotAdmitted) || len(configuration.Transport.JoinURLs) == 0 {
-		return identity, err
+	return identity, err
+}
+
+// loadStoredIdentity is LoadIdentity with the archive. needsAdmission means that only transport.join_urls can complete the identity.
+func loadStoredIdentity(configuration *config.Config, logger *slog.Logger) (identity *Identity, needsAdmission bool, err error) {
+	identity, err = LoadIdentity(configuration)
+	// After the loss of all data directories, no peer knows of the admission.
+	if directory := configuration.Storage.ArchiveDirectory; errors.Is(err, errNotAdmitted) && directory != "" && identity.findSelfInArchive(directory, logger) {
+		err = nil
 	}
+	return identity, errors.Is(err, errNotAdmitted) && len(configuration.Transport.JoinURLs) > 0, err
+}
+
+// pollAdmission asks transport.join_urls until one names this key, or ctx ends. reportCause receives each new reason to go on.
+func (i *Identity) pollAdmission(ctx context.Context, configuration *config.Config, logger *slog.Logger, reportCause func(error)) (err error) {
 	for loggedCause := ""; ; {
-		if identity.peerList, err = fetchMembership(ctx, configuration, identity.Membership); err == nil {
-			if err = identity.findSelf(); err == nil {
-				return identity, nil
+		if i.peerList, err = fetchMembership(ctx, configuration, i.Membership); err == nil {
+			if err = i.findSelf(); err == nil {
+				return nil
 			}
 		}
 		if err.Error() != loggedCause {
 			loggedCause = err.Error()
 			logger.Info("waiting for the admission of this validator", "cause", err)
+			reportCause(err)
 		}
 		select {
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return context.Cause(ctx)
 		case <-time.After(joinInterval):
 		}
 	}

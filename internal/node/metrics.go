@@ -121,6 +121,9 @@ func (c scrapeCollector) Collect(channel chan<- prometheus.Metric) {
 		output.addLabelledGauge("egress_queue_delay_seconds", "Queue delay of the link, plus the wait of the class for its rate.", state.QueueDelay.Seconds(), labels)
 		output.addLabelledGauge("egress_limit_bytes_per_second", "Current upload limit of the class, or 0 without one.", float64(state.BytesPerSecond), labels)
 	}
+	if c.node.transport == nil { // The validator waits for its admission.
+		return
+	}
 	stats := c.node.transport.GetStats()
 	output.addTraffic("sent", stats.SentDatagrams, stats.SentStreamBytes, stats.SentByKind)
 	output.addTraffic("received", stats.ReceivedDatagrams, stats.ReceivedStreamBytes, stats.ReceivedByKind)

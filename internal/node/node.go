@@ -121,8 +121,13 @@ func Run(ctx context.Context, options Options) error {
 
 // runWithIdentity is Run under one peer ID.
 func runWithIdentity(ctx context.Context, options Options) (err error) {
-	identity, err := WaitUntilAdmitted(ctx, options.Config, cmp.Or(options.Logger, options.Config.Log.NewLogger(os.Stderr)))
-	if errors.Is(err, context.Canceled) {
+	waiting := options
+	waiting.Logger = cmp.Or(options.Logger, options.Config.Log.NewLogger(os.Stderr))
+	identity, needsAdmission, err := loadStoredIdentity(options.Config, waiting.Logger)
+	if needsAdmission {
+		err = serveUntilAdmitted(ctx, waiting, identity)
+	}
+	if needsAdmission && ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err

@@ -107,6 +107,8 @@ type Status struct {
 	IsReady, IsStale bool
 	// IsObserver means that the validator only downloads checkpoints, because it has no seat or is in an earlier configuration.
 	IsObserver bool
+	// LacksReservation means that the validator votes, and applies no further certified checkpoint until a quorum has acked its reservation (R13).
+	LacksReservation bool
 	// IsUpgradeDue means that the network will activate a wire version that this binary lacks.
 	IsUpgradeDue bool
 	// IsIsolated means that the validator declines payments, because it hears too few others to learn their outcomes.

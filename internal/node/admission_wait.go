@@ -1,0 +1,41 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"voltra.dev/voltra/internal/api"
+	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/transport"
+)
+
+// serveUntilAdmitted completes identity as WaitUntilAdmitted does. A motion can take 30 days, so a node without
+// a transport and a store serves the status, the probes and the metrics meanwhile. options.Logger must be set.
+func serveUntilAdmitted(ctx context.Context, options Options, identity *Identity) error {
+	unseated := *identity
+	unseated.Self = membership.PeerIDCount - 1
+	n, err := newNode(options, &unseated)
+	if err != nil {
+		return err
+	}
+	n.health.getReport = func() transport.Report { return transport.Report{} }
+	n.health.setUnavailable("waiting for the admission")
+	n.health.recordAdmissionWait(errors.New("no join URL has answered yet"))
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	stopServers, err := n.startServers(fail)
+	if err != nil {
+		return err
+	}
+	defer stopServers()
+	return identity.pollAdmission(ctx, options.Config, options.Logger, n.health.recordAdmissionWait)
+}
+
+func (h *health) recordAdmissionWait(cause error) {
+	diagnosis := api.Diagnosis{Fault: api.FaultNone, Code: "observing", Message: "this validator's key is not admitted yet; it catches up once a motion has passed"}
+	if !errors.Is(cause, errNotAdmitted) {
+		diagnosis = api.Diagnosis{Fault: api.FaultValidator, Code: "joining", Message: fmt.Sprintf("this validator asks transport.join_urls for its admission: %v", cause)}
+	}
+	h.admissionWait.Store(&diagnosis)
+}

@@ -1,0 +1,11 @@
+# KB1760: a recovery waited for a lagging survivor
+
+**Found** by a model tester on real processes. One of five validators was cut off for 6 s, and two others lost their disks. It stayed two checkpoints behind, and the help of `vouch` said to wait until all show the same one.
+
+**Cause.** A voter applies a checkpoint only with a reservation that a quorum has acked, and stale validators ack none. That is R13. The help and the restore procedure asked for more than a recovery needs.
+
+**Fix.** Both wait only for the stale validators, and the survivor's diagnosis says so. It catches up after the vouch.
+
+**Rejected.** The survivor could catch up as a follower after a restart, but its disk would then be unconfirmed, and the quorum would lack one more validator. So it still lags until the vouch.
+
+**Tests.** `TestVouchResumesANetworkWhoseSurvivorLags`, `TestVoterWithoutAReservationSaysThatARecoveryNeedNotWait`.
