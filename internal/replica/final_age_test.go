@@ -31,20 +31,24 @@ func runWithEachPhase(t *testing.T, run func(n *testNetwork, spend *lane.Payment
 	}
 }
 
-// KB1506. Validator 4 receives nothing for 0.7 s. As a batcher, it can give the payment a second entry, for which the others vote afterwards.
+// KB1506. One validator receives nothing for 0.7 s. As a batcher, it can give the payment a second entry, for which the others vote afterwards.
 func TestPaymentThatBecameFinalDuringACutIsDatedBeforeALaterSubmission(t *testing.T) {
-	runWithEachPhase(t, func(n *testNetwork, spend *lane.Payment, times map[int]time.Time) {
-		cutTime := n.now
-		n.isLost = func(next delivery) bool { return next.to == 4 && next.from != 4 }
-		n.submitPayment(0, spend)
-		n.waitUntil("a final payment", func() bool { return len(times) == 4 })
-		n.runFor(300 * time.Millisecond)
-		n.submitPayment(4, spend)
-		n.runFor(400 * time.Millisecond)
-		n.isLost = nil
-		n.waitUntil("the outcome at validator 4", func() bool { return len(times) == 5 })
-		require.WithinRange(t, times[4], cutTime.Add(-maxRefreshAge), times[0])
-	})
+	for cut := 1; cut < 5; cut++ {
+		runWithEachPhase(t, func(n *testNetwork, spend *lane.Payment, times map[int]time.Time) {
+			cutTime := n.now
+			n.isLost = func(next delivery) bool { return int(next.to) == cut && next.from != next.to }
+			n.submitPayment(0, spend)
+			n.waitUntil("a final payment", func() bool { return len(times) == 4 })
+			n.runFor(300 * time.Millisecond)
+			n.submitPayment(cut, spend)
+			n.runFor(400 * time.Millisecond)
+			n.isLost = nil
+			n.runFor(3 * time.Second)
+			if finalTime, isFinal := times[cut]; isFinal || cut == 4 { // Another can learn of it from the checkpoint.
+				require.WithinRange(t, finalTime, cutTime.Add(-maxRefreshAge), times[0], "validator %d", cut)
+			}
+		})
+	}
 }
 
 const maxRefreshAge = 450 * time.Millisecond
