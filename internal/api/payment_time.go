@@ -9,6 +9,11 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
+type appliedCheckpoint struct {
+	header    *ledger.Header
+	appliedAt time.Time
+}
+
 // missedCheckpoints describes the latest checkpoints that can have formed while this validator heard too few others.
 // Their payments were final at others earlier than their headers show.
 type missedCheckpoints struct {
@@ -60,8 +65,8 @@ func (s *Server) wasFinalBefore(response *payment.Response, requestedAt time.Tim
 	if header == nil {
 		return false
 	}
-	finalTime, isMissed := s.estimateFinalTime(header)
-	return isMissed && finalTime.Before(requestedAt)
+	age, isMissed := s.estimateAge(header)
+	return isMissed && age > time.Since(requestedAt)
 }
 
 // addPaymentTime returns response with the time at which its request was paid, if it was. Without a record of that time, it marks a repeat.
@@ -78,8 +83,7 @@ func (s *Server) addPaymentTime(response payment.Response) payment.Response {
 		if response.IsRepeat = header == nil; response.IsRepeat {
 			return response
 		}
-		finalTime, _ := s.estimateFinalTime(header)
-		age = time.Since(finalTime)
+		age, _ = s.estimateAge(header)
 	}
 	if response.AgeMillis = uint64(max(age.Milliseconds(), 0)); !response.FinalAt.IsZero() {
 		response.AgeMillis = max(response.AgeMillis, 1) // Without an age, a client compares FinalAt with its own clock.
@@ -87,18 +91,28 @@ func (s *Server) addPaymentTime(response payment.Response) payment.Response {
 	return response
 }
 
-// estimateFinalTime returns the time of a payment that only the checkpoint with header has made final here.
-func (s *Server) estimateFinalTime(header *ledger.Header) (finalTime time.Time, isMissed bool) {
-	silenceStart, isMissed := s.missed.findSilenceStart(header.Number)
-	if !isMissed {
-		return time.UnixMilli(int64(header.TimeMillis)), false
+// estimateAge returns the age of a payment that only the checkpoint with header has made final here.
+func (s *Server) estimateAge(header *ledger.Header) (age time.Duration, isMissed bool) {
+	if silenceStart, isMissed := s.missed.findSilenceStart(header.Number); isMissed {
+		// The epoch has opened at the cutoff of the previous checkpoint.
+		openingMillis := cmp.Or(s.findAppliedHeader(header.Number-1), header).PreviousTimeMillis
+		return min(time.Since(silenceStart), s.measureCertifiedAge(openingMillis)), true
 	}
-	// The epoch has opened at the cutoff of the previous checkpoint.
-	opening := time.UnixMilli(int64(cmp.Or(s.findAppliedHeader(header.Number-1), header).PreviousTimeMillis))
-	if silenceStart.After(opening) {
-		return silenceStart, true
+	if applied := s.applied.Load(); applied != nil && applied.header.Number == header.Number {
+		return time.Since(applied.appliedAt), false
 	}
-	return opening, true
+	return s.measureCertifiedAge(header.TimeMillis), false
+}
+
+// measureCertifiedAge returns the time since a certified one. The latest checkpoint gives the lower bound if this machine's clock is behind.
+func (s *Server) measureCertifiedAge(unixMillis uint64) time.Duration {
+	latest := s.applied.Load()
+	if latest == nil { // The stored checkpoints precede the start.
+		number, _ := s.config.Backend.GetLatestCertifiedNumber()
+		latest = &appliedCheckpoint{header: cmp.Or(s.findAppliedHeader(number), &ledger.Header{}), appliedAt: s.outcomes.startedAt}
+	}
+	ageAtLatest := time.Duration(max(latest.header.TimeMillis, unixMillis)-unixMillis) * time.Millisecond
+	return max(time.Since(time.UnixMilli(int64(unixMillis))), ageAtLatest+time.Since(latest.appliedAt))
 }
 
 // findPaymentHeader returns the header of the checkpoint that has applied the payment, or nil. Attestations can have raised the epoch of response.
@@ -111,8 +125,8 @@ func (s *Server) findPaymentHeader(response *payment.Response) *ledger.Header {
 
 // findAppliedHeader returns nil for a checkpoint that is not applied yet or is past retention.
 func (s *Server) findAppliedHeader(number uint64) *ledger.Header {
-	if applied := s.appliedHeader.Load(); applied != nil && applied.Number == number {
-		return applied
+	if applied := s.applied.Load(); applied != nil && applied.header.Number == number {
+		return applied.header
 	}
 	if header, _, isKnown := s.config.Backend.GetCertifiedHeader(number); isKnown {
 		return header

@@ -113,6 +113,23 @@ func TestPaymentWithoutAKnownTimeIsARepeat(t *testing.T) {
 	require.True(t, f.exchangeReply(t, body, gateway.Reply{Outcome: newFinalOutcome(id, 1)}, http.StatusOK).IsRepeat)
 }
 
+// KB1758.
+func TestAgeOfAnAppliedPaymentNeedsNoRightClock(t *testing.T) {
+	for _, test := range []struct {
+		clockLead             time.Duration
+		epoch, expectedMillis uint64
+	}{{-6 * time.Minute, 1, 11_000}, {-6 * time.Minute, 2, 1000}, {6 * time.Minute, 2, 1000}} {
+		synctest.Test(t, func(t *testing.T) {
+			f, networkMillis := newFixture(nil), uint64(time.Now().Add(-test.clockLead).UnixMilli())
+			f.headers[1] = &ledger.Header{Number: 1, TimeMillis: networkMillis - 10_000}
+			f.PublishApplied(&ledger.Transition{Header: &ledger.Header{Number: 2, TimeMillis: networkMillis}})
+			time.Sleep(time.Second)
+			body, id := signPayment(0)
+			require.Equal(t, test.expectedMillis, f.exchangeReply(t, body, gateway.Reply{Outcome: newFinalOutcome(id, test.epoch)}, http.StatusOK).AgeMillis)
+		})
+	}
+}
+
 func TestBothPaymentVersionsMatchTheOpenAPIDocument(t *testing.T) {
 	document := newFixture(nil).routes.OpenAPI()
 	exact, _ := signPayment(0)

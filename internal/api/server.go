@@ -105,9 +105,9 @@ type Server struct {
 	accountSlots    *httplimit.PreemptiveLimit
 	metrics         *serverMetrics
 	archive         archiveHandle
-	// appliedHeader is that of the latest applied checkpoint, which is not certified yet.
-	appliedHeader atomic.Pointer[ledger.Header]
-	missed        missedCheckpoints
+	// applied is the latest checkpoint that this process has applied, which is not certified yet.
+	applied atomic.Pointer[appliedCheckpoint]
+	missed  missedCheckpoints
 	// genesisAccounts is nil until SetGenesisAccounts.
 	genesisAccounts atomic.Pointer[ledger.GenesisAccounts]
 	// rejectionIndex selects one of overloadRejections.

@@ -196,7 +196,7 @@ func (s *Server) PublishBatches(batches []*lane.Batch) {
 // PublishApplied answers the lookups that wait for payments of a stored checkpoint. Later ones read the store.
 func (s *Server) PublishApplied(transition *ledger.Transition) {
 	s.missed.recordApplied(transition.Header.Number)
-	s.appliedHeader.Store(transition.Header)
+	s.applied.Store(&appliedCheckpoint{header: transition.Header, appliedAt: time.Now()})
 	s.batches.dropThrough(transition.Header.Number)
 	s.outcomes.dropOldFinals(transition.Header.Number)
 	hasWaiters := true
