@@ -120,28 +120,33 @@ func TestOnlyOverAThirdOfTheSampleCanStateADelay(t *testing.T) {
 	}
 }
 
-func TestATenthOfTheSampleCanStateOnlyTheDelayOfTheDecisions(t *testing.T) {
+func TestATenthOfTheSampleStatesASaturationButNoDelay(t *testing.T) {
 	const sampleSize = 100
 	now := time.Unix(1000, 0)
-	for _, test := range []struct {
-		slowCount                    int
-		decisionDelay, expectedDelay time.Duration
-	}{
-		{slowCount: 20},
-		{slowCount: 10, decisionDelay: time.Second},
-		{slowCount: 11, decisionDelay: time.Second, expectedDelay: time.Second / decisionDivisor},
-		{slowCount: 11, decisionDelay: time.Minute, expectedDelay: 2 * time.Second},
-	} {
+	for slowCount, isSaturated := range map[int]bool{10: false, 11: true, 20: true} {
 		var meter Meter
 		var sample []protocol.ValidatorIndex
 		for member := range protocol.ValidatorIndex(sampleSize) {
-			if sample = append(sample, member); int(member) < test.slowCount {
+			if sample = append(sample, member); int(member) < slowCount {
 				meter.RecordStatement(now, member, 2*time.Second, 0)
 			}
 		}
 		for range windowTickCount {
-			meter.RecordTick(now, Waits{Decision: test.decisionDelay}, sample)
+			meter.RecordTick(now, Waits{}, sample)
 		}
-		require.Equal(t, Delays{ResourceSample: test.expectedDelay}, meter.GetDelays(), "%+v", test)
+		require.Zero(t, meter.GetDelays(), "slowCount %d", slowCount)
+		require.Equal(t, isSaturated, meter.HasSaturatedMembers(now), "slowCount %d", slowCount)
+		require.False(t, meter.HasSaturatedMembers(now.Add(saturationHoldTime)), "slowCount %d", slowCount)
 	}
+}
+
+func TestStandingQueueAboveTheLimitKeepsTheBaseLimit(t *testing.T) {
+	const queuedCount = 100
+	controller := NewController(testMaxLimit, 5, 1)
+	for range 10 * ticksPerSecond {
+		controller.AdjustLimit(testTick, queuedCount, Delays{ResourceLanes: 10 * TargetDelay})
+	}
+	require.LessOrEqual(t, controller.Limit, queuedCount/10.0)
+	controller.AdjustLimit(testTick, 0, Delays{})
+	require.InEpsilon(t, queuedCount, controller.Limit, 0.1)
 }

@@ -11,6 +11,9 @@ import (
 const (
 	// The base limit changes at a relative rate per second of gain times the distance from TargetDelay, in units of that, up to maxExcess.
 	gain, maxExcess = 0.25, 2
+	// The delay of the lanes is the age of the queued payments. While those exceed maxControlledShare times the limit,
+	// a lower base would not shorten it, and would only delay the recovery.
+	maxControlledShare = 2
 	// maxStep is the most time that one call of AdjustLimit counts for.
 	maxStep = TargetDelay
 	// usageWindow is the time in which a peak of the queued payments is forgotten, and in which a rise of the base limit doubles its rate.
@@ -92,7 +95,10 @@ func (c *Controller) AdjustLimit(elapsed time.Duration, queuedCount int, delays 
 	ratio, least := delay.Seconds()/TargetDelay.Seconds(), c.minLimits[slices.Index(delays[:], delay)]
 	if ratio > 1 {
 		// The base starts at the usage, so the payments of a burst stay admitted.
-		decreased := min(c.baseLimit, c.getDemand()) * math.Exp(-gain*min(ratio-1, maxExcess)*elapsed.Seconds())
+		decreased := min(c.baseLimit, c.getDemand())
+		if delay > delays[ResourceLanes] || float64(queuedCount) <= maxControlledShare*c.Limit {
+			decreased *= math.Exp(-gain * min(ratio-1, maxExcess) * elapsed.Seconds())
+		}
 		c.baseLimit, c.riseTime = min(c.baseLimit, max(decreased, least)), 0
 	} else {
 		c.riseTime = min(c.riseTime+elapsed, 4*usageWindow)

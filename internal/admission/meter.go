@@ -18,17 +18,16 @@ const TargetDelay = 400 * time.Millisecond
 const (
 	// A payment waits about this many times for a thread, for the verification of batches and for a link.
 	schedulingWaitCount, verificationWaitCount, linkWaitCount = 6, 2, 4
-	// Declines relieve slow members only in part, because the rounds cost them time at any load. So the decisions may lose twice the target.
-	decisionDivisor = 2
 	// The Meter reports the median of windowTickCount ticks, so a pause of any length is no queue delay.
 	windowTickCount = 7
 	// statementLifetime exceeds the interval between a member's refreshes.
 	statementLifetime = time.Second
 	// The faulty fifth alone cannot raise a delay that over 1/trustedShareDivisor of the sample must state.
 	trustedShareDivisor = 3
-	// Beside that fifth, 1/slackShareDivisor of slow members leaves a round too few answers. So few can be liars, and
-	// their statements count only up to the time that the decisions really lose.
+	// Beside that fifth, 1/slackShareDivisor of slow members leaves a round too few answers.
 	slackShareDivisor = 10
+	// saturationHoldTime spans an epoch, because the work of a checkpoint comes in a burst.
+	saturationHoldTime = 2 * time.Second
 )
 
 // Resource names a queue.
@@ -62,8 +61,6 @@ type Waits struct {
 	Verification time.Duration
 	// Link is the time that a message between two validators spends in queues.
 	Link time.Duration
-	// Decision is the time that the rounds of a large network lose by waiting for the votes of slow members.
-	Decision time.Duration
 }
 
 // HostLoad is what the host has observed since the previous tick.
@@ -81,11 +78,12 @@ func (w Waits) GetProcessorDelay() time.Duration {
 
 // Meter measures the Delays, except that of the lanes. The zero value is ready.
 type Meter struct {
-	tickCount                    int
-	processors, links, decisions [windowTickCount]time.Duration
-	statements                   map[protocol.ValidatorIndex]statement
-	stated                       []time.Duration // scratch space
-	delays                       Delays
+	tickCount         int
+	processors, links [windowTickCount]time.Duration
+	statements        map[protocol.ValidatorIndex]statement
+	stated            []time.Duration // scratch space
+	delays            Delays
+	saturatedUntil    time.Time
 }
 
 type statement struct {
@@ -110,13 +108,15 @@ func (m *Meter) RecordStatement(now time.Time, member protocol.ValidatorIndex, p
 func (m *Meter) RecordTick(now time.Time, waits Waits, sample []protocol.ValidatorIndex) {
 	index := m.tickCount % windowTickCount
 	m.tickCount++
-	m.processors[index], m.links[index], m.decisions[index] = waits.GetProcessorDelay(), linkWaitCount*waits.Link, waits.Decision/decisionDivisor
+	m.processors[index], m.links[index] = waits.GetProcessorDelay(), linkWaitCount*waits.Link
 	processorDelay, linkDelay := m.GetStatement()
 	m.sortStatements(now, sample, ResourceLinks)
 	linkDelay = max(linkDelay, m.getStatedDelay(trustedShareDivisor))
 	m.sortStatements(now, sample, ResourceSample)
-	sampleDelay := max(m.getStatedDelay(trustedShareDivisor), min(m.getStatedDelay(slackShareDivisor), findMedian(m.decisions)))
-	m.delays = Delays{ResourceLinks: linkDelay, ResourceSample: sampleDelay, ResourceProcessors: processorDelay}
+	if m.getStatedDelay(slackShareDivisor) > TargetDelay {
+		m.saturatedUntil = now.Add(saturationHoldTime)
+	}
+	m.delays = Delays{ResourceLinks: linkDelay, ResourceSample: m.getStatedDelay(trustedShareDivisor), ResourceProcessors: processorDelay}
 }
 
 // sortStatements fills m.stated, which starts with an additional 0.
@@ -140,6 +140,10 @@ func (m *Meter) getStatedDelay(shareDivisor int) time.Duration {
 func (m *Meter) HasBacklog() bool {
 	return m.tickCount >= 2 && min(m.processors[(m.tickCount-1)%windowTickCount], m.processors[(m.tickCount-2)%windowTickCount]) > TargetDelay
 }
+
+// HasSaturatedMembers reports whether enough members to delay a round have lately stated over TargetDelay for their processors.
+// The faulty fifth can cause that, so it only explains decisions that are really late.
+func (m *Meter) HasSaturatedMembers(now time.Time) bool { return now.Before(m.saturatedUntil) }
 
 // GetDelays returns the result of the latest tick.
 func (m *Meter) GetDelays() Delays { return m.delays }

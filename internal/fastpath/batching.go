@@ -62,9 +62,10 @@ func (e *Engine) sealBatch(now time.Time) {
 		return
 	}
 	limit := e.lanes.ownBudget.CountPayments(now)
-	if limit <= 0 || e.isWindowFull(epoch, laneIndex) || e.isLanePaused(laneIndex, e.config.Self) {
+	if limit <= 0 || e.isLanePaused(laneIndex, e.config.Self) {
 		return
 	}
+	limit = min(limit, e.countCredits(now, laneIndex)) // A lane without credits still seals its empty batches.
 	e.interim.hasForward = false
 	target := batcher.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules}
 	// Without an outage, the stall can be a batch that a faulty batcher has given only to the other batchers.
@@ -87,16 +88,6 @@ func (e *Engine) sealBatch(now time.Time) {
 		e.broadcastBatch(batch)
 		e.AddVerifiedBatch(batch)
 	})
-}
-
-// windowBatchCount full batches are what a lane earns in 1.2 s, which exceeds the usual time of a decision.
-const windowBatchCount = 12
-
-// isWindowFull reports whether a lane of a large network must wait for the decisions of its batches. Each undecided batch
-// costs every validator bytes and time in every round, so more of them would only slow the rounds further. The backlog stays
-// with the gateways instead, whose admission sees it. Stalled rounds decide nothing, and checkpoints then need the batches.
-func (e *Engine) isWindowFull(epoch *Epoch, laneIndex int) bool {
-	return e.sampleRoute != nil && !e.rounds.isStalled && e.voter.CountUndecided(epoch.number, laneIndex) >= windowBatchCount*epoch.rules.MaxBatchPayments
 }
 
 // repeatLeftOutBatches gives the open epoch the payments of this validator's batches that the first proposal omits.

@@ -1,13 +1,11 @@
 package fastpath
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/validatortest"
 )
@@ -94,27 +92,4 @@ func TestBothLiveEpochsShareTheBudgetOfABatcher(t *testing.T) {
 	next.batchers = []protocol.ValidatorIndex{0, 4, 2, 3}
 	f.setEpochs(f.epochs[1], next)
 	require.False(t, next.lanes[1].budget.IsOverdrawn(f.Now), "the budget of a successor")
-}
-
-func TestBatcherOfALargeNetworkWaitsForItsUndecidedBatches(t *testing.T) {
-	for name, test := range map[string]struct {
-		missingCount            int
-		isStalled, expectsEntry bool
-	}{
-		"a full window":  {},
-		"one entry less": {missingCount: 1, expectsEntry: true},
-		"stalled rounds": {isStalled: true, expectsEntry: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			f.sampleRoute, f.rounds.isStalled = f.buildSampleRoute(), test.isStalled
-			undecided := slices.Repeat([]lane.Payment{*f.CreatePayment(2)}, windowBatchCount*f.Members.MaxBatchPayments-test.missingCount)
-			f.AddVerifiedBatch(f.sealNextBatch(0, undecided...))
-			candidate := f.CreatePayment(1)
-			f.forwardPayment(candidate)
-			f.sealBatch(f.Now)
-			f.RunJobs()
-			require.Equal(t, test.expectsEntry, len(f.Voter.ListEntries(nil, candidate)) == 1)
-		})
-	}
 }

@@ -50,6 +50,7 @@ type Gateway interface {
 	RecordImpairment(now time.Time, laneIndex int)
 	RecordRoundTimeout()
 	RecordOutage(isOutage bool)
+	SetWindowsFull(areFull bool)
 	IsLaneIdle(laneIndex int) bool
 	HasQueuedPayments() bool
 	Tick(now time.Time, isStalled bool)
@@ -113,6 +114,8 @@ type Env struct {
 	AreLinksCongested func(now time.Time, minQueueDelay time.Duration) bool
 	// HasQueueDelay reports whether this validator's work or the statuses of its sample wait for a noticeable part of a tick.
 	HasQueueDelay func() bool
+	// HasSaturatedMembers is admission.Meter.HasSaturatedMembers.
+	HasSaturatedMembers func() bool
 	// EncodeBroadcast returns the first hop of a batch that does not travel inside statuses.
 	EncodeBroadcast func(topic broadcast.Topic, payload []byte) []protocol.Message
 
@@ -144,6 +147,7 @@ type Engine struct {
 	rounds  roundState
 	lanes   laneState
 	pulls   pullQueues
+	windows windowState
 }
 
 // New returns an Engine with empty chains, and gives config.Gateway the batchers of the open epoch.
@@ -156,7 +160,7 @@ func New(now time.Time, config Config, env Env) *Engine {
 	}
 	e.setEpochs(e.newEpoch(now, 0), e.newEpoch(now, 1))
 	e.lanes.ownBudget = e.epochs[1].rules.NewBudget(now, ownBurstTime)
-	e.pulls = e.newPullQueues()
+	e.pulls, e.windows.lanes = e.newPullQueues(), make([]laneWindow, members.LaneCount)
 	e.gateway.SetBatchers(e.epochs[1].batchers)
 	return e
 }
@@ -187,6 +191,7 @@ func (e *Engine) HandleMessage(now time.Time, from protocol.ValidatorIndex, mess
 
 // TickRounds permits one round and seals the due batches. A validator that does not vote only relays shards.
 func (e *Engine) TickRounds(now time.Time) {
+	e.updateWindows(now)
 	if e.env.GetPermissions().CanVote {
 		e.detectFailures(now)
 		e.tickRound(now)

@@ -32,6 +32,7 @@ type fixture struct {
 	memberLag                  uint64
 	lockTime                   time.Time
 	hasQueueDelay, isFollowing bool
+	hasSaturatedMembers        bool
 	proposal                   *checkpoint.Proposal
 }
 
@@ -71,12 +72,13 @@ func newFixture(t *testing.T) *fixture {
 		EncodeBroadcast: func(_ broadcast.Topic, payload []byte) []protocol.Message {
 			return []protocol.Message{{Payload: payload}}
 		},
-		HasQueueDelay:     func() bool { return f.hasQueueDelay },
-		BuildStatusHeader: func(time.Time) snow.StatusHeader { return snow.StatusHeader{} },
-		OmitsStatuses:     func(_, _ time.Time) bool { return false },
-		OnStatus:          func(time.Time, protocol.ValidatorIndex, snow.StatusHeader) {},
-		OnBatch:           func(*lane.Batch) {},
-		DriveCheckpoint:   func(time.Time, bool) {},
+		HasQueueDelay:       func() bool { return f.hasQueueDelay },
+		HasSaturatedMembers: func() bool { return f.hasSaturatedMembers },
+		BuildStatusHeader:   func(time.Time) snow.StatusHeader { return snow.StatusHeader{} },
+		OmitsStatuses:       func(_, _ time.Time) bool { return false },
+		OnStatus:            func(time.Time, protocol.ValidatorIndex, snow.StatusHeader) {},
+		OnBatch:             func(*lane.Batch) {},
+		DriveCheckpoint:     func(time.Time, bool) {},
 	})
 	return f
 }

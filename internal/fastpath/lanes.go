@@ -51,7 +51,7 @@ func (e *Engine) AuthorizeBatch(origin protocol.ValidatorIndex, topic broadcast.
 	if laneIndex >= len(epoch.lanes) || epoch.batchers[laneIndex] != origin || payloadSize > epoch.rules.GetMaxBatchSize() {
 		return broadcast.Reject
 	}
-	if live := &epoch.lanes[laneIndex]; !live.acceptsHeight(height) || live.budget.IsOverdrawn(e.env.GetTime()) {
+	if live := &epoch.lanes[laneIndex]; !live.acceptsHeight(height) || live.budget.IsOverdrawn(e.env.GetTime()) || e.isLaneFlooded(laneIndex) {
 		return broadcast.Reject
 	}
 	return broadcast.Accept
@@ -165,6 +165,7 @@ func (e *Engine) AddVerifiedBatch(batch *lane.Batch) {
 		if e.voter.AddBatch(linked); epoch.batchers[linked.Lane] == e.config.Self {
 			e.voter.RecordOwnBatch(linked)
 		}
+		e.windows.addBatch(e.env.GetTime(), linked)
 		e.env.OnBatch(linked)
 		e.rounds.stall.batchTime, e.interim.isDue = e.env.GetTime(), true
 		e.gateway.RecordBatch(linked.Lane)

@@ -43,15 +43,6 @@ func (e *Engine) AreRoundsCongested(now time.Time) bool {
 	return len(e.config.Members.Validators) >= minPacedValidators && e.env.AreLinksCongested(now, minPacedQueueDelay)
 }
 
-// MeasureDecisionDelay returns the time that rounds without enough answers add to the decision of a batch in a large network.
-// Stalled rounds have none, because checkpoints then decide.
-func (e *Engine) MeasureDecisionDelay() time.Duration {
-	if e.sampleRoute == nil || e.rounds.isStalled {
-		return 0
-	}
-	return time.Duration(e.voter.CountLostRounds()) * e.rounds.meanInterval
-}
-
 func (e *Engine) isRefreshDue(now time.Time) bool {
 	return !now.Truncate(RefreshInterval).Equal(e.rounds.refreshedAt.Truncate(RefreshInterval))
 }

@@ -97,5 +97,5 @@ func (e *Engine) detectStoppedLanes(now time.Time) {
 		}
 	}
 	isPaymentOverdue := !state.queuedSince.IsZero() && now.Sub(state.queuedSince) > timeout
-	state.areLanesDown = now.Sub(state.batchTime) > timeout && (isPaymentOverdue || 4*suspectedCount > 3*len(batchers))
+	state.areLanesDown = !e.windows.areFull && now.Sub(state.batchTime) > timeout && (isPaymentOverdue || 4*suspectedCount > 3*len(batchers))
 }

@@ -41,6 +41,8 @@ const (
 type congestion struct {
 	endsAt, lanesFullAt time.Time
 	areLanesFull        bool
+	// areWindowsFull is the latest argument of SetWindowsFull.
+	areWindowsFull bool
 	// queuedTimes holds, during a tick, how long the payments that are half overdue have waited for an entry.
 	queuedTimes []time.Duration
 	// laneDelays holds the latest ticks. The least one counts, because a pause of this process inflates the first ticks after it.
@@ -61,6 +63,9 @@ func (g *Gateway) RecordEntries(now time.Time, payments []lane.Payment) {
 
 // RecordFinal notes that a payment of any gateway has become final.
 func (g *Gateway) RecordFinal() { g.congestion.recentFinalCount++ }
+
+// SetWindowsFull tells whether most batchers wait for the settlement of their entries.
+func (g *Gateway) SetWindowsFull(areFull bool) { g.congestion.areWindowsFull = areFull }
 
 // getLaneCapacity returns the most entries of one lane in rateWindow.
 func getLaneCapacity(members *membership.Configuration) float64 {
@@ -101,10 +106,13 @@ func (c *congestion) recordTick(now time.Time, elapsed time.Duration, members *m
 		delays[admission.ResourceLinks], delays[admission.ResourceSample] = 0, 0
 	}
 	// A second entry would wait in the same queues of the links and the processors.
-	c.areLanesFull = c.recentLaneEntryCount >= fullLaneShare*float64(members.LaneCount)*getLaneCapacity(members) ||
+	c.areLanesFull = c.areWindowsFull || c.recentLaneEntryCount >= fullLaneShare*float64(members.LaneCount)*getLaneCapacity(members) ||
 		delays.GetNetworkDelay() > admission.TargetDelay
 	if c.areLanesFull {
 		c.lanesFullAt = now
+	}
+	if c.areWindowsFull { // The payments in the windows would hide the queue in front of them.
+		pendingCount = len(c.queuedTimes)
 	}
 	var laneDelay time.Duration
 	if index := len(c.queuedTimes) - 1 - int(minOverdueCount*members.CountRepresentedGateways()) - pendingCount/overdueDivisor; index >= 0 {

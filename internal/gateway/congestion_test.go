@@ -65,6 +65,18 @@ func TestOverdueTimeOfFullLanesDoesNotFollowTheMeasuredDelay(t *testing.T) {
 	}
 }
 
+func TestFullWindowsLimitTheAdmissionBehindAnyNumberOfEntries(t *testing.T) {
+	for _, areWindowsFull := range []bool{false, true} {
+		f := newFixture(t)
+		for _, entered := range f.submitBacklog(20 * minOverdueCount)[:17*minOverdueCount] {
+			f.AddEntry(0, entered, snow.Voted)
+		}
+		f.SetWindowsFull(areWindowsFull)
+		f.runFor(overdueTime + (standingTickCount+1)*validatortest.TickInterval)
+		require.Equal(t, areWindowsFull, f.controller.IsOverloaded)
+	}
+}
+
 func TestSlowEntriesBelowThePeakLoadCauseNoDecline(t *testing.T) {
 	f := newFixture(t)
 	f.submitBacklog(2 * minOverdueCount)

@@ -25,7 +25,6 @@ func (r *Replica) measureQueueDelays(now time.Time) {
 	statusDelay := r.reads.MeasureQueueDelay(now)
 	link := r.prober.Tick(now, r.config.Timing.Tick, statusDelay >= minProbedDelay)
 	r.waits.Verification, r.waits.Link = r.fastPath.MeasureVerificationDelay(now), min(statusDelay, 2*link.QueueDelay)
-	r.waits.Decision = r.fastPath.MeasureDecisionDelay()
 	if statusDelay >= r.config.Timing.Tick/2 {
 		r.linksQueuedAt = now
 	}

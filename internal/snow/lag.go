@@ -39,11 +39,6 @@ func (v *Voter) findBacklogTick(laneIndex int) int {
 	return tick
 }
 
-// CountLostRounds returns by how many rounds the oldest undecided batch of the median lane has exceeded the time of a decision.
-func (v *Voter) CountLostRounds() int {
-	return max(v.tick-min(v.medianBacklogTick, v.tick)-int(v.beta), 0)
-}
-
 // IsLagging reports whether the median lane has decided the batches that arrived up to overtakenLead rounds after entry.
 // toleranceTicks lowers that lead, for a caller that checks the finding of another validator.
 func (v *Voter) IsLagging(entry Entry, toleranceTicks int) bool {

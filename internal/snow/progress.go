@@ -53,15 +53,9 @@ func (v *Voter) isVoteSplit(coin *coinState) (isSplit bool) {
 	return isSplit
 }
 
-// CountUndecided returns the number of entries in the undecided batches of one chain of a live epoch.
-func (v *Voter) CountUndecided(epoch uint64, laneIndex int) (count int) {
-	chain := &v.findEpoch(epoch).lanes[laneIndex]
-	for _, batch := range chain.batches[chain.firstOpen:] {
-		if batch.confidence < v.beta {
-			count += len(batch.Payments)
-		}
-	}
-	return count
+// IsBatchDecided reports whether the rounds have decided a batch of a live epoch, apart from single entries.
+func (v *Voter) IsBatchDecided(epoch uint64, laneIndex, height int) bool {
+	return v.findEpoch(epoch).lanes[laneIndex].batches[height].confidence == v.beta
 }
 
 // GetProgress returns the current Progress.
