@@ -1,8 +1,8 @@
 // Package admission decides how much new work a gateway takes. It does no I/O and reads no clock.
 //
 // It has one signal: the queue delay, which is the time that queues add to the latency of a payment. A Meter measures
-// it for each Resource, and a Controller keeps the greatest near TargetDelay. Slow rounds alone, as in a partition
-// or with slow disks, are no queue delay, because declines would not relieve them. See journal/queue-delay-admission.md.
+// it for each Resource, and a Controller keeps the greatest near TargetDelay. Slow rounds, as in a partition
+// or with slow disks, are a queue delay only once they fill the windows of the lanes. See journal/queue-delay-admission.md.
 package admission
 
 import (

@@ -43,9 +43,15 @@
 // tick at most. In a larger network it seals shortly before each round, and also in each tick while its batches are full.
 // Sealing once a round gives a relay one shard for each status, however long the
 // round takes. If a batch would be slightly too large for those datagrams, its newest payments wait for the next batch
-// (relay.go). It also waits while 12 full batches of its lane are undecided. Voids get batches of their own.
-// Above 128 validators, a void without a proof needs the closing epoch, and
+// (relay.go). Voids get batches of their own. Above 128 validators, a void without a proof needs the closing epoch, and
 // so takes up to about 2 s (voids.go).
+//
+// # Windows
+//
+// A batcher packs no payment while its lane has more unsettled entries than were settled of it in the last 3 s (window.go).
+// While a tenth of the sample states saturated processors, and outside the condition RoundsFailing, that duration is the time of a
+// decision plus 800 ms. The lanes together can always have 1,024 entries in the rounds. A lane has no limit while its oldest entry is
+// younger than half of the duration, unless most windows were full in the last 3 s.
 //
 // # The end of an epoch
 //
@@ -83,6 +89,7 @@
 //   - If a batcher forks its chain, validators keep the first chain, and the checkpoint bans the batcher.
 //   - Validators relay and verify a lane at a limited rate, so that a batcher cannot flood them. This is pacing and not
 //     validity: they still pull up to the chain length that over 30% of their sample claims.
+//   - They relay no batch of a lane with over 12 full batches of unsettled entries, if those exceed three times the median lane's.
 //   - A batch with a bad signature or an expired payment is dropped, and the next checkpoint that holds it as evidence
 //     bans the batcher. Until it restarts, a validator verifies that batcher's batches singly, and pulls nothing from
 //     it.

@@ -36,7 +36,8 @@
 // payer. Package admission derives the limit from the queue delay. The gateway measures the delay of the lanes
 // (congestion.go), which reaches its target if over a quarter of the pending payments have had no entry for three retry
 // timeouts, or for 400 ms while the lanes or the network are full. The delay of the network is added to each retry timeout.
+// The lanes are also full while most batchers wait for their windows (package fastpath), and payments with an entry then do not count.
 //
-// Blocked payments do not count as a queue delay, and slow rounds only if validators state that their processors are
-// the cause. While the lanes have spare capacity, a payment that waits for an earlier one of its payer does not count.
+// Blocked payments do not count as a queue delay, and slow rounds only once they fill the windows.
+// While the lanes have spare capacity, a payment that waits for an earlier one of its payer does not count.
 package gateway
