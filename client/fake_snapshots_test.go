@@ -40,7 +40,7 @@ func (f *fakeNetwork) buildSnapshot(number uint64, account payment.Account, sign
 	}
 	state.Commit(state.Prepare(ledger.Input{TimeMillis: uint64(time.Now().UnixMilli()), Eligible: voids}))
 	snapshot := &fakeSnapshot{account: account, state: state, header: *state.GetHeader()}
-	snapshot.header.Number = number
+	snapshot.header.Number, snapshot.header.PreviousTimeMillis = number, snapshot.header.TimeMillis
 	snapshot.certificate = f.buildCertificate(&snapshot.header, signerCount)
 	return snapshot
 }

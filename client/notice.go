@@ -97,6 +97,10 @@ func (s *submission) deliverNotices(ctx context.Context) {
 			close(s.voidAllowed)
 		}
 	}
+	if onGap := s.onGap; s.isBehindGap && onGap != nil {
+		s.onGap = nil
+		c.runUnlocked(onGap)
+	}
 	if s.isBehindGap {
 		s.reportDecline(Decline{PaymentID: s.id, Code: codeEarlierPending, Detail: errBehindGap.Error()})
 	}

@@ -70,6 +70,7 @@ type submission struct {
 	subject        string        // empty unless the submission is an observation
 	group          *paymentGroup // nil unless the submission stands for that group, and has no result of its own
 	endsAt         claimSet
+	onGap          func() // unless it is nil, gets the first claim of a sequence gap
 	startTime      time.Time
 	sale           Sale
 	attempt        *failover.Attempt

@@ -63,6 +63,7 @@ func (w *Wallet) proveAccount(ctx context.Context, task *walletstate.Task) (prov
 		}
 		proven = walletstate.AccountProofEnded{
 			NextSequence: account.NextSequence, Checkpoint: account.Checkpoint.Number, IsCurrent: account.hasCurrentCheckpoint,
+			TimeMillis: max(account.Checkpoint.Cutoff.UnixMilli(), 0), HasLaterPayments: account.PendingCheckpoint != 0,
 		}
 		if proven.NextSequence >= task.MinSequence && proven.Checkpoint >= task.MinCheckpoint {
 			break

@@ -91,3 +91,30 @@ func TestDeniedKeyRecordIsRefusedAndBlocksNoPurchase(t *testing.T) {
 		})
 	}
 }
+
+// KB1770. The restored network lacks both payments, and has passed their epoch.
+func TestFirstPurchaseAfterARestoreOfTheNetworkIsFinal(t *testing.T) {
+	for _, newSale := range []func(uint64, byte) payment.Request{newRequest, newRangedRequest} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			wallet := f.openUsedWallet(t, f.serveHonestly)
+			requirePaid(t, wallet, newSale(1, 1), false)
+			wallet = f.reopenWallet(t, wallet, f.serveHonestly)
+			time.Sleep(time.Minute)
+			f.mutex.Lock()
+			f.applied = nil
+			f.mutex.Unlock()
+			requirePaid(t, wallet, newSale(350, 2), false)
+			requirePaid(t, wallet, newRequest(100, 3), false)
+		})
+	}
+}
+
+// KB1757. Every proof is over 13 s behind the device's clock.
+func TestDistantSaleWithOutdatedProofsIsNotCharged(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, snapshot := f.openUsedWallet(t, f.serveHonestly), f.getSnapshot("latest")
+		time.Sleep(20 * time.Second)
+		wallet = f.reopenWallet(t, wallet, routeRequests("/proof", snapshot.serveProofs(0), f.serveHonestly))
+		f.checkAbandonedDistantSale(t, wallet, newDistantRequest())
+	})
+}

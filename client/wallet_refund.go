@@ -67,13 +67,21 @@ func (w *Wallet) RefundAtTill(ctx context.Context, refund payment.Refund, till T
 		return paid.Payment, Result{
 			PaymentID: w.computeID(&paid.Payment), Status: payment.StatusFinal, Epoch: paid.Epoch, Evidence: EvidenceWallet, IsRepeat: true, IsRepeatVerified: true, PaidAt: paid.PaidAt,
 		}, nil
-	case time.Since(stored.ReservedAt) > w.config.Retention: // Send would sign it again.
+	case time.Since(stored.ReservedAt) > w.config.Retention && !w.hasRecord(refund.GetRequest(network)): // Send would sign it again.
 		err = &OutcomeUnknownError{Cause: fmt.Errorf("the refund began at %s, before the wallet's retention; check a statement", stored.ReservedAt.Format(time.RFC3339))}
 	}
 	if err != nil {
 		return payment.Signed{}, Result{}, err
 	}
 	return w.payRefund(ctx, &refund, cmp.Or(stored, entry), stored == nil)
+}
+
+// hasRecord is true after an error too, which Send then reports.
+func (w *Wallet) hasRecord(request payment.Request) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	_, isFound, err := w.findSale(request)
+	return isFound || err != nil
 }
 
 // refundKey identifies a refund within a wallet.

@@ -123,8 +123,27 @@ func TestRefundFromBeforeTheRetentionIsNotSignedAgain(t *testing.T) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(f.dropResponse))
 		requireRefundError(t, wallet, f.newRefund(350, "a", 100), "is unknown")
 		time.Sleep(DefaultRetention + time.Hour)
-		requireRefundError(t, f.reopenWallet(t, wallet, f.serveHonestly), f.newRefund(350, "a", 100), "check a statement")
+		wallet = f.reopenWallet(t, wallet, f.serveHonestly)
+		requireValue(wallet.Resume(t.Context()))
+		require.NoError(t, wallet.rewriteLog())
+		requirePaid(t, wallet, newRequest(1, 1), false)
+		require.NoError(t, wallet.rewriteLog()) // It drops the payment of the refund.
+		requireRefundError(t, wallet, f.newRefund(350, "a", 100), "check a statement")
+		f.requireDebit(t, 101)
 	})
+}
+
+// KB1754. The wallet cannot tell this delay from a clock that was slow at the first call.
+func TestRefundWhosePaymentIsInTheFileEndsAfterAnyDelay(t *testing.T) {
+	for _, wasDelivered := range []bool{false, true} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(map[bool]http.HandlerFunc{false: serveBadGateway, true: f.dropResponse}[wasDelivered]))
+			requireRefundError(t, wallet, f.newRefund(350, "a", 350), "is unknown")
+			time.Sleep(DefaultRetention + time.Hour)
+			requireRefund(t, f.reopenWallet(t, wallet, f.serveHonestly), f.newRefund(350, "a", 350), false)
+			f.requireDebit(t, 350)
+		})
+	}
 }
 
 func TestConcurrentRefundsStayWithinBothCaps(t *testing.T) {

@@ -88,6 +88,7 @@ func (w *Wallet) sendTask(ctx context.Context, task *walletstate.Task) (Result, 
 	if s.endsAt |= claimForgotten; task.Call == 0 && task.Kind != walletstate.TaskSubmit {
 		s.endsAt |= claimUnreachable
 	}
+	s.onGap = func() { w.endTask(walletstate.GapClaimed{Task: task.ID}) }
 	if recordType, _ := task.Signed.Payee.ParseKeyRecord(); recordType != 0 && task.Kind == walletstate.TaskSubmit {
 		s.endsAt |= claimDenied
 	}

@@ -68,6 +68,9 @@ func (p *purchase) proveDoubtfulSequence(m *Machine) {
 		sequence = m.counters.SpentCount
 	}
 	if read.NextSequence <= sequence && !m.counters.mayBeTooLow() && (read.IsAgreed || read.HasClaim && !m.isEmpty()) {
+		if read.IsAgreed && read.NextSequence < m.counters.SpentCount { // The gateways lag, or the network has lost spends.
+			m.startAccountProof(0, QueryTimeout)
+		}
 		return
 	}
 	if read.IsAgreed {
@@ -91,7 +94,9 @@ func (e AccountProofEnded) applyTo(m *Machine) {
 		m.fillGaps()
 	}
 	if e.Checkpoint > 0 && e.Checkpoint >= max(c.HighestEpoch, c.ProvenCheckpoint) { // The account reflects every resolved payment.
+		m.dropLostSpends(&e)
 		c.ExplainedCount = min(c.ExplainedCount, c.SpentCount)
 	}
 	m.recordSkippedCoins()
+	m.dateSkippedCoins(&e)
 }

@@ -62,7 +62,7 @@ func (m *Machine) recordSkippedCoins() {
 		}
 	}
 	if c.SpentCount > c.ExplainedCount+openCount {
-		c.ExplainedCount, c.SkippedAtMillis = c.SpentCount-openCount, max(c.SkippedAtMillis, m.now.UnixMilli(), 1)
+		c.ExplainedCount, c.SkippedAtMillis = c.SpentCount-openCount, undatedMillis
 	}
 }
 

@@ -9,17 +9,13 @@ func (p *purchase) reliesOnFile() bool {
 func (p *purchase) needsConfirmation(m *Machine) bool {
 	refused := m.sales[GetSaleKey(p.Request)]
 	isRefusalUnproven := refused != nil && (refused.MayBeOutdated || !m.acceptsOutcome(refused))
-	return p.reliesOnFile() && (m.isRetained(m.counters.SkippedAtMillis) || isRefusalUnproven)
+	return p.reliesOnFile() && (m.counters.SkippedAtMillis > 0 || isRefusalUnproven)
 }
 
 // isVerifyingSpends reports whether a running task can still show a spent coin as skipped.
 func (m *Machine) isVerifyingSpends() bool {
 	c := &m.counters
 	return c.SpentCount > c.ExplainedCount && m.hasTaskUpTo(c.SpentCount-1)
-}
-
-func (m *Machine) isRetained(timeMillis int64) bool {
-	return timeMillis != 0 && m.now.UnixMilli() < timeMillis+m.config.Retention.Milliseconds()
 }
 
 // hasUncheckedSpend reports whether the file can attribute a spent coin to a selected payment whose outcome no task asks for.

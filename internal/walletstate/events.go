@@ -67,6 +67,9 @@ type PaymentTaskEnded struct {
 	IsForgotten, IsDeclined bool
 }
 
+// GapClaimed is a gateway's claim that the payment of a running task waits for an earlier coin.
+type GapClaimed struct{ Task TaskID }
+
 // AccountReadEnded is the result of TaskReadAccount. It has no proof.
 type AccountReadEnded struct {
 	IsConnected  bool // A gateway has answered, if only with an error.
@@ -82,8 +85,11 @@ type AccountReadEnded struct {
 // AccountProofEnded is the result of TaskProveAccount. It is zero if no proof was verified.
 type AccountProofEnded struct {
 	NextSequence, Checkpoint uint64
+	TimeMillis               int64 // of the checkpoint
 	// IsCurrent means that the time of the checkpoint is within 13 s of the device's clock.
 	IsCurrent bool
+	// HasLaterPayments is the claim that final payments have changed the account since.
+	HasLaterPayments bool
 }
 
 // AmountSearchEnded is the result of TaskSearchAmount.

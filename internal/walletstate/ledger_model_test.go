@@ -68,7 +68,7 @@ func (l *ledgerModel) applyEntry(fields payment.Payment) {
 }
 
 func (l *ledgerModel) proveAccount(checkpoint uint64) AccountProofEnded {
-	proof := AccountProofEnded{Checkpoint: checkpoint, IsCurrent: checkpoint+6 >= l.getEpoch()}
+	proof := AccountProofEnded{Checkpoint: checkpoint, IsCurrent: checkpoint+6 >= l.getEpoch(), TimeMillis: startTime.Add(time.Duration(int64(checkpoint)-10) * epochDuration).UnixMilli()}
 	for _, spend := range l.spends {
 		if spend.epoch <= checkpoint {
 			proof.NextSequence++

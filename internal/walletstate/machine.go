@@ -188,14 +188,6 @@ func (m *Machine) IterateSales() iter.Seq[Record] {
 	}
 }
 
-// GetSkippedTime returns when the wallet last found a coin that it had not spent itself, or the zero time.
-func (m *Machine) GetSkippedTime() time.Time {
-	if m.counters.SkippedAtMillis == 0 {
-		return time.Time{}
-	}
-	return time.UnixMilli(m.counters.SkippedAtMillis)
-}
-
 // SplitSettled returns the resolved sales, and the shortest file that holds the rest of the durable state.
 func (m *Machine) SplitSettled() (content Content, settled []Record) {
 	content.Counters = m.counters

@@ -64,6 +64,9 @@ type model struct {
 	lastCallID CallID
 	// dropsSearches leaves each TaskSearchAmount without an answer.
 	dropsSearches bool
+	clockOffset   time.Duration // of the devices
+	// hasLostSpends means that the ledger was restored from an earlier state.
+	hasLostSpends bool
 	// disclosed holds the payments and voids that a shop or a gateway has seen, and can submit at any time.
 	disclosed []payment.Payment
 	// mayCancel holds the payments whose cancellation the payer has permitted, by Sign or by Cancel.
@@ -117,14 +120,16 @@ func (m *model) rewriteFile(device *modelDevice) {
 func (m *model) applyEvent(device *modelDevice, event Event) Actions {
 	previous, running := device.machine.counters, maps.Clone(device.machine.tasks)
 	pending := device.machine.ListPending()
-	actions := device.machine.Step(m.now, event)
-	m.traceStep(device, m.now, event, &actions)
+	actions := device.machine.Step(m.now.Add(m.clockOffset), event)
+	m.traceStep(device, m.now.Add(m.clockOffset), event, &actions)
 	counters := device.machine.counters
 	if testing.Verbose() {
 		m.t.Logf("%v device %d: %T%.150s: %+v, ledger %d, reply %v/%d", m.now.Sub(startTime), slices.Index(m.devices, device), event, fmt.Sprint(event), counters, len(m.spends), actions.Reply.IsDone, actions.Reply.Failure)
 	}
-	require.LessOrEqual(m.t, counters.SpentCount-counters.TrustedSpendCount, uint64(len(m.spends)), "SpentCount is no lower bound")
-	require.GreaterOrEqual(m.t, counters.SpentCount, previous.SpentCount)
+	if !m.hasLostSpends {
+		require.LessOrEqual(m.t, counters.SpentCount-counters.TrustedSpendCount, uint64(len(m.spends)), "SpentCount is no lower bound")
+		require.GreaterOrEqual(m.t, counters.SpentCount, previous.SpentCount)
+	}
 	require.True(m.t, m.deviceCount > 1 || counters.SkippedAtMillis == 0, "the only file assumes a second one")
 	device.file.writes = append(device.file.writes, actions.Writes...)
 	if ended, hasPayment := event.(PaymentTaskEnded); hasPayment && ended.IsDeclined && !running[ended.Task].entry.IsFiller {

@@ -55,6 +55,9 @@ func (p *purchase) prepare(m *Machine) (reply Reply, isPrepared bool) {
 			p.provePremature(m)
 			m.proveAssumedCoins()
 		}
+		if p.existing == nil && p.isOnline && p.reliesOnFile() {
+			m.proveSkippedTime()
+		}
 	}
 	blocker, failure := p.findBlocker(m)
 	if m.account.isProving && p.isOnline && (p.needsProof(m) || blocker != nil || p.IsHandOver && p.existing != nil) {

@@ -120,7 +120,7 @@ func (k SaleKey) HasReference() bool { return k.Reference != payment.Reference{}
 
 // Counters is the durable state of the account. coins.go states the invariants.
 type Counters struct {
-	// SpentCount is the verified lower bound of the account's next sequence number. Only withdrawTrust lowers it.
+	// SpentCount is the verified lower bound of the account's next sequence number. Only withdrawTrust and dropLostSpends lower it.
 	SpentCount uint64
 	// BaseCount is the value that SpentCount had when evidence last raised it to a sequence number, instead of by one spend.
 	BaseCount uint64
@@ -132,7 +132,8 @@ type Counters struct {
 	ProvenCheckpoint uint64
 	// HighestEpoch is that of any outcome. A gateway can overstate it.
 	HighestEpoch uint64
-	// SkippedAtMillis is the Unix time at which the wallet last found a coin that it had not spent itself, or 0.
+	// SkippedAtMillis is the Unix time of a checkpoint that holds the last coin which the wallet has not spent itself, undatedMillis, or 0.
+	// It is negated once a checkpoint has passed its retention.
 	SkippedAtMillis int64
 	// TrustedSpendCount and TrustedCheckpointCount are the parts of SpentCount and ProvenCheckpoint that rest on trusted gateways.
 	TrustedSpendCount, TrustedCheckpointCount uint64

@@ -108,6 +108,7 @@ func (e PaymentTaskEnded) applyTo(m *Machine) {
 		}
 		m.handleMissingOutcome(subject, e.IsForgotten)
 	case task.kind == TaskObserveVoid:
+		m.counters.HighestEpoch = max(m.counters.HighestEpoch, e.Epoch)
 		m.recordVoidOutcome(subject, e.Status)
 	default:
 		m.recordOutcome(subject, &e)

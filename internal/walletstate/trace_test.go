@@ -82,6 +82,8 @@ func convertEvent(event Event) traceObject {
 			"type": "paymentTaskEnded", "task": e.Task, "status": e.Status, "isVerified": e.IsVerified, "epoch": e.Epoch, "reason": e.Reason.String(),
 			"paidAtMillis": e.PaidAtMillis, "isForgotten": e.IsForgotten, "isDeclined": e.IsDeclined,
 		}
+	case GapClaimed:
+		return traceObject{"type": "gapClaimed", "task": e.Task}
 	case AccountReadEnded:
 		return traceObject{
 			"type": "accountReadEnded", "isConnected": e.IsConnected, "hasClaim": e.HasClaim, "nextSequence": e.NextSequence, "isAgreed": e.IsAgreed, "isUnfunded": e.IsUnfunded, "isWrongNetwork": e.IsWrongNetwork,
@@ -89,7 +91,7 @@ func convertEvent(event Event) traceObject {
 	case AmountSearchEnded:
 		return traceObject{"type": "amountSearchEnded", "task": e.Task, "paidAmount": e.PaidAmount, "isAnswered": e.IsAnswered}
 	case AccountProofEnded:
-		return traceObject{"type": "accountProofEnded", "nextSequence": e.NextSequence, "checkpoint": e.Checkpoint, "isCurrent": e.IsCurrent}
+		return traceObject{"type": "accountProofEnded", "nextSequence": e.NextSequence, "checkpoint": e.Checkpoint, "isCurrent": e.IsCurrent, "timeMillis": e.TimeMillis, "hasLaterPayments": e.HasLaterPayments}
 	}
 	panic(fmt.Sprintf("%T has no trace form", event))
 }
@@ -162,5 +164,7 @@ func TestWriteTraces(t *testing.T) {
 		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runConcurrentLists()
 		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runChosenAmounts()
 		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runKeyReplacement()
+		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runWrongClocks()
+		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runRestore()
 	}
 }

@@ -71,6 +71,8 @@ export interface SubmissionHooks {
   isWaitShort?: boolean;
   /** It follows the decline "expired". */
   expiryVoidBody?: string;
+  /** Gets the first claim of a sequence gap. */
+  onGap?(): void;
   /** Gets each answer without an outcome. claim is absent if that is an error. */
   onClaim?(gateway: string, claim?: GatewayClaim): void;
 }
@@ -192,6 +194,7 @@ export class Submission {
 
   #recordNotices(body: JsonResponse["body"]): void {
     if (body.behind_gap === true) {
+      if (!this.#isBehindGap && !this.#hasEnded) this.hooks.onGap?.();
       this.#isBehindGap = true;
       this.#reportDecline(GAP_CODE);
     }

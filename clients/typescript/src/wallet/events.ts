@@ -49,6 +49,9 @@ export interface AccountProof {
   nextSequence: number;
   checkpoint: number;
   isCurrent: boolean;
+  timeMillis: number;
+  /** The claim that final payments have changed the account since. */
+  hasLaterPayments?: boolean;
 }
 
 export interface AmountSearch {
@@ -67,6 +70,8 @@ export type WalletEvent =
   | ({ type: "accountReadEnded" } & AccountRead)
   | ({ type: "accountProofEnded" } & AccountProof)
   | ({ type: "amountSearchEnded"; task: number } & AmountSearch)
+  /** A gateway claims that the payment of a running task waits for an earlier coin. */
+  | { type: "gapClaimed"; task: number }
   | { type: "writeFailed" };
 
 export type PaymentTaskKind = "submit" | "cancel" | "observe" | "observeVoid";

@@ -91,7 +91,7 @@ export class WalletHost {
 
   async #runPaymentTask(task: PaymentTask, signal: AbortSignal): Promise<Settlement> {
     // The payment is durable before it leaves the process. After a failed write, the next process can still find it.
-    const { settlement, ended } = (await this.syncWrites()) ? await this.requests.runPaymentTask(task, signal)
+    const { settlement, ended } = (await this.syncWrites()) ? await this.requests.runPaymentTask(task, signal, () => void this.#trackPromise(this.#applyEvent({ type: "gapClaimed", task: task.id })))
       : describeUnknown(task, new OutcomeUnknownError(await computePaymentId(this.machine.config.networkId, task.signed), `a write has failed: ${this.writeError}`));
     // After close, a task without an outcome would only be started again.
     if (!this.#lifetime.signal.aborted || ended.status !== "pending" || ended.isForgotten) await this.#applyEvent(ended);

@@ -3,7 +3,7 @@ import { type Actions, type Reply, type WalletEvent, failCall } from "./events.j
 import { Purchase } from "./purchase.js";
 import { isExpired } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, type Entry, WalletState } from "./state.js";
-import { applyAccountProof, applyAccountRead, applyTaskEnd, discardEntry, fillGaps, needsAmountCheck, proveAssumedCoins, proveClosed, startBackgroundTask, startCallTask } from "./tasks.js";
+import { applyAccountProof, applyAccountRead, applyTaskEnd, discardEntry, fillGaps, needsAmountCheck, proveAssumedCoins, proveClosed, startBackgroundTask, startCallTask, startProof } from "./tasks.js";
 
 type AdvanceCall = (isInterrupted: boolean) => Reply | Promise<Reply>;
 
@@ -48,6 +48,8 @@ export class Machine extends WalletState {
       case "amountSearchEnded":
         this.searches.get(event.task)!(event);
         return void this.searches.delete(event.task);
+      case "gapClaimed": // If the wallet shows no gap, the network can have lost spends.
+        return (this.tasks.get(event.task)?.entry.minSequence ?? Infinity) <= this.counters.spentCount ? startProof(this) : undefined;
       case "writeFailed": this.hasWriteFailed = true;
     }
   }

@@ -4,7 +4,7 @@ import { type Failure, type Reply, type StartPurchase, failCall } from "./events
 import { getSaleKey, isExpired } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, type Entry, QUERY_TIMEOUT_MILLIS, type WalletState } from "./state.js";
 import {
-  CANCELLATION_TIMEOUT_MILLIS, HAND_OVER_GRACE_MILLIS, chooseBackgroundTask, fillGaps, getGraceMillis, proveAssumedCoins, startAccountRead, startBackgroundTask, startProof, startTask,
+  CANCELLATION_TIMEOUT_MILLIS, HAND_OVER_GRACE_MILLIS, chooseBackgroundTask, fillGaps, getGraceMillis, proveAssumedCoins, proveSkippedTime, startAccountRead, startBackgroundTask, startProof, startTask,
 } from "./tasks.js";
 
 const MAX_OBSERVATION_COUNT = 256;
@@ -149,6 +149,7 @@ export class Preparation {
     const epoch = Math.max(m.counters.provenCheckpoint, m.hasExactPayment ? 0 : this.lastEpoch);
     if (m.unattended.some((open) => !open.record.isPremature && open.isPrematureAt(epoch))) startProof(m);
     proveAssumedCoins(m);
+    if (this.reliesOnWallet) proveSkippedTime(m);
     return undefined;
   }
 
@@ -156,7 +157,10 @@ export class Preparation {
   #proveDoubtfulSequence(): void {
     const [{ m }, read] = [this, this.m.account.latestRead];
     const sequence = this.passesClaimedSpend ? m.counters.spentCount : m.findFreeSequence().sequence;
-    if (read.nextSequence <= sequence && !m.mayCountBeTooLow && (read.isAgreed || (read.hasClaim && !m.isEmpty))) return;
+    if (read.nextSequence <= sequence && !m.mayCountBeTooLow && (read.isAgreed || (read.hasClaim && !m.isEmpty))) {
+      if (read.isAgreed && read.nextSequence < m.counters.spentCount) startProof(m); // The gateways lag, or the network has lost spends.
+      return;
+    }
     startProof(m, { minSequence: read.nextSequence, timeoutMillis: read.isAgreed ? CERTIFICATION_TIMEOUT_MILLIS : QUERY_TIMEOUT_MILLIS });
   }
 

@@ -125,8 +125,7 @@ export class Purchase {
   /** Reports whether a payment that this wallet does not hold as final can have paid the request, and the ledger would not notice. */
   #needsConfirmation(): boolean {
     const [{ m }, refused] = [this, this.m.sales.get(this.#preparation.saleKey)];
-    const hasSkipped = m.counters.skippedAtMillis !== 0 && m.nowMillis < m.counters.skippedAtMillis + m.config.retentionMillis;
-    return this.#preparation.reliesOnWallet && (hasSkipped || (refused !== undefined && !m.acceptsOutcome(refused)));
+    return this.#preparation.reliesOnWallet && (m.counters.skippedAtMillis > 0 || (refused !== undefined && !m.acceptsOutcome(refused)));
   }
 
   /** Returns the abandoned payments that a new payment for a shop would wait for, or would leave chargeable. */

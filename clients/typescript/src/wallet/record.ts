@@ -33,6 +33,9 @@ export interface PaymentRecord {
   readonly paidAtMillis?: number;
 }
 
+/** internal/walletstate/network_history.go says how checkpoints date a skipped coin. */
+export const UNDATED_MILLIS = Number.MAX_SAFE_INTEGER;
+
 export const INITIAL_COUNTERS = {
   /** The verified lower bound of the account's next sequence number. */
   spentCount: 0,
@@ -44,7 +47,7 @@ export const INITIAL_COUNTERS = {
   assumedCount: 0,
   provenCheckpoint: 0,
   highestEpoch: 0,
-  /** When the wallet last found a coin that it had not spent itself, or 0. */
+  /** The time of a checkpoint that holds the last coin which the wallet has not spent itself, UNDATED_MILLIS, or 0. It is negated after the retention. */
   skippedAtMillis: 0,
   trustedSpendCount: 0,
   trustedCheckpointCount: 0,

@@ -100,11 +100,12 @@ export class WalletRequests {
 
   /** Returns the newest verified account once it has reached both minimums, or when signal aborts. */
   async proveAccount({ minSequence, minCheckpoint, timeoutMillis }: ProofTask, signal: AbortSignal): Promise<AccountProof> {
-    let proven = { nextSequence: 0, checkpoint: 0, isCurrent: false };
+    let proven: AccountProof = { nextSequence: 0, checkpoint: 0, isCurrent: false, timeMillis: 0 };
     for (let nextCheckpoint = 1; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
       const account = await queryCertifiedAccount(this.createReader(timeoutMillis, signal), this.key.address, nextCheckpoint).catch(() => undefined);
       if (!account?.isVerified) continue;
-      proven = { nextSequence: Number(account.nextSequence), checkpoint: account.checkpoint!.number, isCurrent: account.hasCurrentCheckpoint === true };
+      const { number, cutoffMillis } = account.checkpoint!;
+      proven = { nextSequence: Number(account.nextSequence), checkpoint: number, isCurrent: account.hasCurrentCheckpoint === true, timeMillis: cutoffMillis, hasLaterPayments: Boolean(account.pendingCheckpoint) };
       if (proven.nextSequence >= minSequence && proven.checkpoint >= minCheckpoint) break;
       nextCheckpoint = Math.max(proven.checkpoint + 1, minCheckpoint); // Otherwise one gateway could use up the timeout with older ones.
     }
@@ -112,7 +113,7 @@ export class WalletRequests {
   }
 
   /** It never rejects. */
-  async runPaymentTask(task: PaymentTask, signal: AbortSignal): Promise<TaskResult> {
+  async runPaymentTask(task: PaymentTask, signal: AbortSignal, onGap?: () => void): Promise<TaskResult> {
     const { signed } = task;
     const paidAmount = task.checksAmount ? (await this.findPaidAmount(getRecordRequest({ signed, hasChosenAmount: true }), signal)).paidAmount : undefined;
     const kind = paidAmount !== undefined && paidAmount !== signed.amount ? "cancel" : task.kind;
@@ -131,7 +132,7 @@ export class WalletRequests {
     if (kind === "observe") return this.#awaitOutcome(task, paymentId, [...endsAt, "pending"], signal, { observedSubject: "payment" });
     if (kind === "observeVoid") return this.#awaitOutcome(task, await this.#computeVoidId(signed), endsAt, signal, { observedSubject: "void" });
     if (kind === "submit" && isKeyRecord(signed.payee)) endsAt.push("denied");
-    const result = await this.#awaitOutcome(task, paymentId, endsAt, signal, { expiryVoidBody: voidBody }, kind === "cancel" ? voidBody : undefined);
+    const result = await this.#awaitOutcome(task, paymentId, endsAt, signal, { expiryVoidBody: voidBody, onGap }, kind === "cancel" ? voidBody : undefined);
     return result.isDenied ? this.#cancelKeyRecord(task, signal) : result;
   }
 

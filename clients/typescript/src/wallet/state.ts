@@ -2,7 +2,7 @@
 import { type Key, type Payment, computePaymentId, computeRequestKey } from "../payment.js";
 import { MAX_LIFETIME_EPOCHS } from "../ranged.js";
 import { type AccountRead, type Actions, type AmountSearch, NO_READ, type PaymentTaskKind, type Reply } from "./events.js";
-import { type Content, type Counters, INITIAL_COUNTERS, type PaymentRecord, getRecordKey, isBeingCancelled, isUnresolved, withdrawTrust } from "./record.js";
+import { type Content, type Counters, INITIAL_COUNTERS, type PaymentRecord, UNDATED_MILLIS, getRecordKey, isBeingCancelled, isUnresolved, withdrawTrust } from "./record.js";
 
 export interface WalletConfig {
   networkId: string;
@@ -178,7 +178,11 @@ export class WalletState {
     const { counters } = this;
     const openCount = this.listUnresolvedUpTo(counters.spentCount - 1).filter((open) => open.callTaskCount > 0 || !this.isStillPremature(open)).length;
     if (counters.spentCount <= counters.explainedCount + openCount) return;
-    [counters.explainedCount, counters.skippedAtMillis] = [counters.spentCount - openCount, Math.max(counters.skippedAtMillis, this.nowMillis, 1)];
+    [counters.explainedCount, counters.skippedAtMillis] = [counters.spentCount - openCount, UNDATED_MILLIS];
+  }
+
+  hasRetentionEnded(nowMillis: number): boolean {
+    return this.counters.skippedAtMillis > 0 && nowMillis >= this.counters.skippedAtMillis + this.config.retentionMillis;
   }
 
   /** Returns the first coin that stays unspent if each unresolved payment spends one, and the payments before and behind it. */

@@ -1,7 +1,7 @@
 // Starts the wallet's tasks, and applies their results.
 import { ZERO_REFERENCE } from "../payment.js";
 import type { AccountProof, AccountRead, PaymentTask, PaymentTaskEnded, PaymentTaskKind, ProofTask } from "./events.js";
-import { getRecordRequest, getStatus, isBeingCancelled, isExpired, isSearchable, isUnresolved } from "./record.js";
+import { UNDATED_MILLIS, getRecordRequest, getStatus, isBeingCancelled, isExpired, isSearchable, isUnresolved } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, DEFAULT_LIFETIME_MILLIS, type Entry, QUERY_TIMEOUT_MILLIS, type WalletState } from "./state.js";
 
 /** The time that a shop has to submit a payment before a purchase cancels or replaces it. */
@@ -70,6 +70,12 @@ export function proveAssumedCoins(m: WalletState): void {
   if (assumedCount > spentCount && m.unresolved.some((open) => open.minSequence > spentCount)) startProof(m, { minSequence: assumedCount });
 }
 
+/** Asks for a checkpoint that can date the skipped coin or end its retention. */
+export function proveSkippedTime(m: WalletState): void {
+  if (m.counters.skippedAtMillis === UNDATED_MILLIS) startProof(m, { minSequence: m.counters.spentCount });
+  else if (m.hasRetentionEnded(m.nowMillis)) startProof(m);
+}
+
 /** Spends each free coin below an unexpired pending payment on a payment of one minor unit to the account itself. */
 export async function fillGaps(m: WalletState): Promise<void> {
   while (!m.hasWriteFailed) {
@@ -103,7 +109,7 @@ export function applyAccountRead(m: WalletState, read: AccountRead): void {
   if (read.isConnected && !read.isUnfunded && !read.isWrongNetwork) m.account.readDueMillis = m.nowMillis + DEFAULT_LIFETIME_MILLIS;
 }
 
-export async function applyAccountProof(m: WalletState, { nextSequence, checkpoint, isCurrent }: AccountProof): Promise<void> {
+export async function applyAccountProof(m: WalletState, { nextSequence, checkpoint, isCurrent, timeMillis, hasLaterPayments }: AccountProof): Promise<void> {
   const { counters } = m;
   m.account.isProving = false;
   m.raiseSpentCount(nextSequence);
@@ -118,8 +124,16 @@ export async function applyAccountProof(m: WalletState, { nextSequence, checkpoi
     counters.assumedCount = 0;
     await fillGaps(m);
   }
-  if (checkpoint > 0 && checkpoint >= Math.max(counters.highestEpoch, counters.provenCheckpoint)) counters.explainedCount = Math.min(counters.explainedCount, counters.spentCount);
+  if (checkpoint > 0 && checkpoint >= Math.max(counters.highestEpoch, counters.provenCheckpoint)) {
+    if (nextSequence < counters.spentCount && !hasLaterPayments && !m.config.trustsGateways) { // A restore of the network has lost spends.
+      [counters.spentCount, counters.baseCount, m.pipeline.state] = [nextSequence, nextSequence, "closed"];
+      await fillGaps(m);
+    }
+    counters.explainedCount = Math.min(counters.explainedCount, counters.spentCount);
+  }
   m.recordSkippedCoins();
+  if (counters.skippedAtMillis === UNDATED_MILLIS && timeMillis > 0 && nextSequence >= counters.spentCount) counters.skippedAtMillis = timeMillis;
+  else if (m.hasRetentionEnded(timeMillis)) counters.skippedAtMillis *= -1;
 }
 
 export async function applyTaskEnd(m: WalletState, ended: PaymentTaskEnded): Promise<void> {
@@ -131,6 +145,7 @@ export async function applyTaskEnd(m: WalletState, ended: PaymentTaskEnded): Pro
     if (ended.isDeclined && entry.isPending && !entry.record.isFiller) m.storeFlag(entry, "isSuspended", true);
     handleMissingOutcome(m, entry, ended.isForgotten);
   } else {
+    if (kind === "observeVoid") m.counters.highestEpoch = Math.max(m.counters.highestEpoch, ended.epoch);
     await (kind === "observeVoid" ? recordVoidOutcome(m, entry, ended.status === "final") : recordOutcome(m, entry, ended));
   }
   m.recordSkippedCoins();

@@ -113,6 +113,8 @@ export class Submission {
     }
     #recordNotices(body) {
         if (body.behind_gap === true) {
+            if (!this.#isBehindGap && !this.#hasEnded)
+                this.hooks.onGap?.();
             this.#isBehindGap = true;
             this.#reportDecline(GAP_CODE);
         }

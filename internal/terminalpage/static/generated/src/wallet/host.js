@@ -84,7 +84,7 @@ export class WalletHost {
         });
     }
     async #runPaymentTask(task, signal) {
-        const { settlement, ended } = (await this.syncWrites()) ? await this.requests.runPaymentTask(task, signal)
+        const { settlement, ended } = (await this.syncWrites()) ? await this.requests.runPaymentTask(task, signal, () => void this.#trackPromise(this.#applyEvent({ type: "gapClaimed", task: task.id })))
             : describeUnknown(task, new OutcomeUnknownError(await computePaymentId(this.machine.config.networkId, task.signed), `a write has failed: ${this.writeError}`));
         if (!this.#lifetime.signal.aborted || ended.status !== "pending" || ended.isForgotten)
             await this.#applyEvent(ended);

@@ -2,7 +2,7 @@ import { failCall } from "./events.js";
 import { Purchase } from "./purchase.js";
 import { isExpired } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, WalletState } from "./state.js";
-import { applyAccountProof, applyAccountRead, applyTaskEnd, discardEntry, fillGaps, needsAmountCheck, proveAssumedCoins, proveClosed, startBackgroundTask, startCallTask } from "./tasks.js";
+import { applyAccountProof, applyAccountRead, applyTaskEnd, discardEntry, fillGaps, needsAmountCheck, proveAssumedCoins, proveClosed, startBackgroundTask, startCallTask, startProof } from "./tasks.js";
 export class Machine extends WalletState {
     #calls = new Map();
     async applyEvent(nowMillis, event) {
@@ -44,6 +44,8 @@ export class Machine extends WalletState {
             case "amountSearchEnded":
                 this.searches.get(event.task)(event);
                 return void this.searches.delete(event.task);
+            case "gapClaimed":
+                return (this.tasks.get(event.task)?.entry.minSequence ?? Infinity) <= this.counters.spentCount ? startProof(this) : undefined;
             case "writeFailed": this.hasWriteFailed = true;
         }
     }

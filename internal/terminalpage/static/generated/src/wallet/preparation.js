@@ -2,7 +2,7 @@ import { MAX_LIFETIME_EPOCHS, MAX_REPLACED_COUNT } from "../ranged.js";
 import { failCall } from "./events.js";
 import { getSaleKey, isExpired } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, QUERY_TIMEOUT_MILLIS } from "./state.js";
-import { CANCELLATION_TIMEOUT_MILLIS, HAND_OVER_GRACE_MILLIS, chooseBackgroundTask, fillGaps, getGraceMillis, proveAssumedCoins, startAccountRead, startBackgroundTask, startProof, startTask, } from "./tasks.js";
+import { CANCELLATION_TIMEOUT_MILLIS, HAND_OVER_GRACE_MILLIS, chooseBackgroundTask, fillGaps, getGraceMillis, proveAssumedCoins, proveSkippedTime, startAccountRead, startBackgroundTask, startProof, startTask, } from "./tasks.js";
 const MAX_OBSERVATION_COUNT = 256;
 export class Preparation {
     m;
@@ -159,13 +159,18 @@ export class Preparation {
         if (m.unattended.some((open) => !open.record.isPremature && open.isPrematureAt(epoch)))
             startProof(m);
         proveAssumedCoins(m);
+        if (this.reliesOnWallet)
+            proveSkippedTime(m);
         return undefined;
     }
     #proveDoubtfulSequence() {
         const [{ m }, read] = [this, this.m.account.latestRead];
         const sequence = this.passesClaimedSpend ? m.counters.spentCount : m.findFreeSequence().sequence;
-        if (read.nextSequence <= sequence && !m.mayCountBeTooLow && (read.isAgreed || (read.hasClaim && !m.isEmpty)))
+        if (read.nextSequence <= sequence && !m.mayCountBeTooLow && (read.isAgreed || (read.hasClaim && !m.isEmpty))) {
+            if (read.isAgreed && read.nextSequence < m.counters.spentCount)
+                startProof(m);
             return;
+        }
         startProof(m, { minSequence: read.nextSequence, timeoutMillis: read.isAgreed ? CERTIFICATION_TIMEOUT_MILLIS : QUERY_TIMEOUT_MILLIS });
     }
     #findBlocker() {

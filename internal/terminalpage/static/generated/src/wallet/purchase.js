@@ -129,8 +129,7 @@ export class Purchase {
     }
     #needsConfirmation() {
         const [{ m }, refused] = [this, this.m.sales.get(this.#preparation.saleKey)];
-        const hasSkipped = m.counters.skippedAtMillis !== 0 && m.nowMillis < m.counters.skippedAtMillis + m.config.retentionMillis;
-        return this.#preparation.reliesOnWallet && (hasSkipped || (refused !== undefined && !m.acceptsOutcome(refused)));
+        return this.#preparation.reliesOnWallet && (m.counters.skippedAtMillis > 0 || (refused !== undefined && !m.acceptsOutcome(refused)));
     }
     #listUncancelled() {
         const [{ m }, preparation] = [this, this.#preparation];

@@ -1,4 +1,5 @@
 import { ZERO_REFERENCE } from "../payment.js";
+export const UNDATED_MILLIS = Number.MAX_SAFE_INTEGER;
 export const INITIAL_COUNTERS = {
     spentCount: 0,
     baseCount: 0,

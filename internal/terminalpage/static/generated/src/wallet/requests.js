@@ -81,19 +81,20 @@ export class WalletRequests {
         }));
     }
     async proveAccount({ minSequence, minCheckpoint, timeoutMillis }, signal) {
-        let proven = { nextSequence: 0, checkpoint: 0, isCurrent: false };
+        let proven = { nextSequence: 0, checkpoint: 0, isCurrent: false, timeMillis: 0 };
         for (let nextCheckpoint = 1; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
             const account = await queryCertifiedAccount(this.createReader(timeoutMillis, signal), this.key.address, nextCheckpoint).catch(() => undefined);
             if (!account?.isVerified)
                 continue;
-            proven = { nextSequence: Number(account.nextSequence), checkpoint: account.checkpoint.number, isCurrent: account.hasCurrentCheckpoint === true };
+            const { number, cutoffMillis } = account.checkpoint;
+            proven = { nextSequence: Number(account.nextSequence), checkpoint: number, isCurrent: account.hasCurrentCheckpoint === true, timeMillis: cutoffMillis, hasLaterPayments: Boolean(account.pendingCheckpoint) };
             if (proven.nextSequence >= minSequence && proven.checkpoint >= minCheckpoint)
                 break;
             nextCheckpoint = Math.max(proven.checkpoint + 1, minCheckpoint);
         }
         return proven;
     }
-    async runPaymentTask(task, signal) {
+    async runPaymentTask(task, signal, onGap) {
         const { signed } = task;
         const paidAmount = task.checksAmount ? (await this.findPaidAmount(getRecordRequest({ signed, hasChosenAmount: true }), signal)).paidAmount : undefined;
         const kind = paidAmount !== undefined && paidAmount !== signed.amount ? "cancel" : task.kind;
@@ -118,7 +119,7 @@ export class WalletRequests {
             return this.#awaitOutcome(task, await this.#computeVoidId(signed), endsAt, signal, { observedSubject: "void" });
         if (kind === "submit" && isKeyRecord(signed.payee))
             endsAt.push("denied");
-        const result = await this.#awaitOutcome(task, paymentId, endsAt, signal, { expiryVoidBody: voidBody }, kind === "cancel" ? voidBody : undefined);
+        const result = await this.#awaitOutcome(task, paymentId, endsAt, signal, { expiryVoidBody: voidBody, onGap }, kind === "cancel" ? voidBody : undefined);
         return result.isDenied ? this.#cancelKeyRecord(task, signal) : result;
     }
     async #cancelKeyRecord(task, signal) {

@@ -1,7 +1,7 @@
 import { computePaymentId, computeRequestKey } from "../payment.js";
 import { MAX_LIFETIME_EPOCHS } from "../ranged.js";
 import { NO_READ } from "./events.js";
-import { INITIAL_COUNTERS, getRecordKey, isBeingCancelled, isUnresolved, withdrawTrust } from "./record.js";
+import { INITIAL_COUNTERS, UNDATED_MILLIS, getRecordKey, isBeingCancelled, isUnresolved, withdrawTrust } from "./record.js";
 export const DEFAULT_LIFETIME_MILLIS = 60_000;
 export const QUERY_TIMEOUT_MILLIS = 2000;
 export const CERTIFICATION_TIMEOUT_MILLIS = 4 * QUERY_TIMEOUT_MILLIS;
@@ -138,7 +138,10 @@ export class WalletState {
         const openCount = this.listUnresolvedUpTo(counters.spentCount - 1).filter((open) => open.callTaskCount > 0 || !this.isStillPremature(open)).length;
         if (counters.spentCount <= counters.explainedCount + openCount)
             return;
-        [counters.explainedCount, counters.skippedAtMillis] = [counters.spentCount - openCount, Math.max(counters.skippedAtMillis, this.nowMillis, 1)];
+        [counters.explainedCount, counters.skippedAtMillis] = [counters.spentCount - openCount, UNDATED_MILLIS];
+    }
+    hasRetentionEnded(nowMillis) {
+        return this.counters.skippedAtMillis > 0 && nowMillis >= this.counters.skippedAtMillis + this.config.retentionMillis;
     }
     findFreeSequence() {
         const { spentCount, assumedCount, baseCount } = this.counters;

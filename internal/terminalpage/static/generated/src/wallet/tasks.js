@@ -1,5 +1,5 @@
 import { ZERO_REFERENCE } from "../payment.js";
-import { getRecordRequest, getStatus, isBeingCancelled, isExpired, isSearchable, isUnresolved } from "./record.js";
+import { UNDATED_MILLIS, getRecordRequest, getStatus, isBeingCancelled, isExpired, isSearchable, isUnresolved } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, DEFAULT_LIFETIME_MILLIS, QUERY_TIMEOUT_MILLIS } from "./state.js";
 export const HAND_OVER_GRACE_MILLIS = 1000;
 export const CANCELLATION_TIMEOUT_MILLIS = 3000;
@@ -63,6 +63,12 @@ export function proveAssumedCoins(m) {
     if (assumedCount > spentCount && m.unresolved.some((open) => open.minSequence > spentCount))
         startProof(m, { minSequence: assumedCount });
 }
+export function proveSkippedTime(m) {
+    if (m.counters.skippedAtMillis === UNDATED_MILLIS)
+        startProof(m, { minSequence: m.counters.spentCount });
+    else if (m.hasRetentionEnded(m.nowMillis))
+        startProof(m);
+}
 export async function fillGaps(m) {
     while (!m.hasWriteFailed) {
         const { sequence, behindGap } = m.findFreeSequence();
@@ -95,7 +101,7 @@ export function applyAccountRead(m, read) {
     if (read.isConnected && !read.isUnfunded && !read.isWrongNetwork)
         m.account.readDueMillis = m.nowMillis + DEFAULT_LIFETIME_MILLIS;
 }
-export async function applyAccountProof(m, { nextSequence, checkpoint, isCurrent }) {
+export async function applyAccountProof(m, { nextSequence, checkpoint, isCurrent, timeMillis, hasLaterPayments }) {
     const { counters } = m;
     m.account.isProving = false;
     m.raiseSpentCount(nextSequence);
@@ -111,9 +117,18 @@ export async function applyAccountProof(m, { nextSequence, checkpoint, isCurrent
         counters.assumedCount = 0;
         await fillGaps(m);
     }
-    if (checkpoint > 0 && checkpoint >= Math.max(counters.highestEpoch, counters.provenCheckpoint))
+    if (checkpoint > 0 && checkpoint >= Math.max(counters.highestEpoch, counters.provenCheckpoint)) {
+        if (nextSequence < counters.spentCount && !hasLaterPayments && !m.config.trustsGateways) {
+            [counters.spentCount, counters.baseCount, m.pipeline.state] = [nextSequence, nextSequence, "closed"];
+            await fillGaps(m);
+        }
         counters.explainedCount = Math.min(counters.explainedCount, counters.spentCount);
+    }
     m.recordSkippedCoins();
+    if (counters.skippedAtMillis === UNDATED_MILLIS && timeMillis > 0 && nextSequence >= counters.spentCount)
+        counters.skippedAtMillis = timeMillis;
+    else if (m.hasRetentionEnded(timeMillis))
+        counters.skippedAtMillis *= -1;
 }
 export async function applyTaskEnd(m, ended) {
     const { entry, kind, call } = m.tasks.get(ended.task);
@@ -127,6 +142,8 @@ export async function applyTaskEnd(m, ended) {
         handleMissingOutcome(m, entry, ended.isForgotten);
     }
     else {
+        if (kind === "observeVoid")
+            m.counters.highestEpoch = Math.max(m.counters.highestEpoch, ended.epoch);
         await (kind === "observeVoid" ? recordVoidOutcome(m, entry, ended.status === "final") : recordOutcome(m, entry, ended));
     }
     m.recordSkippedCoins();

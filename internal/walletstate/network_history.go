@@ -1,0 +1,53 @@
+package walletstate
+
+// A device's clock can be wrong by years, so only certified checkpoints date a skipped coin and end its retention.
+// They also show that a network which was restored from an archive has lost coins that this file has verified as spent.
+
+import "time"
+
+// undatedMillis is Counters.SkippedAtMillis until a checkpoint holds the skipped coin. JavaScript represents it exactly.
+const undatedMillis = 1<<53 - 1
+
+// GetSkippedTime returns a time before which every coin that this file has skipped was spent, or the zero time if there is none.
+func (m *Machine) GetSkippedTime() time.Time {
+	if millis := m.counters.SkippedAtMillis; millis != 0 {
+		return time.UnixMilli(max(millis, -millis))
+	}
+	return time.Time{}
+}
+
+func (m *Machine) hasRetentionEnded(nowMillis int64) bool {
+	return m.counters.SkippedAtMillis > 0 && nowMillis >= m.counters.SkippedAtMillis+m.config.Retention.Milliseconds()
+}
+
+// proveSkippedTime asks for a checkpoint that can date the skipped coin or end its retention.
+func (m *Machine) proveSkippedTime() {
+	if m.counters.SkippedAtMillis == undatedMillis {
+		m.startAccountProof(m.counters.SpentCount, QueryTimeout)
+	} else if m.hasRetentionEnded(m.now.UnixMilli()) {
+		m.startAccountProof(0, QueryTimeout)
+	}
+}
+
+func (m *Machine) dateSkippedCoins(proof *AccountProofEnded) {
+	c := &m.counters
+	if c.SkippedAtMillis == undatedMillis && proof.TimeMillis > 0 && proof.NextSequence >= c.SpentCount {
+		c.SkippedAtMillis = proof.TimeMillis
+	} else if m.hasRetentionEnded(proof.TimeMillis) {
+		c.SkippedAtMillis = -c.SkippedAtMillis
+	}
+}
+
+func (e GapClaimed) applyTo(m *Machine) {
+	if task, isRunning := m.tasks[e.Task]; isRunning && task.entry.getMinSequence() <= m.counters.SpentCount { // The file shows no gap.
+		m.startAccountProof(0, QueryTimeout)
+	}
+}
+
+// dropLostSpends requires an account that reflects every resolved payment.
+func (m *Machine) dropLostSpends(proof *AccountProofEnded) {
+	if c := &m.counters; proof.NextSequence < c.SpentCount && !proof.HasLaterPayments && !m.config.TrustsGateways {
+		c.SpentCount, c.BaseCount, m.pipeline.state = proof.NextSequence, proof.NextSequence, pipelineClosed
+		m.fillGaps()
+	}
+}

@@ -1,0 +1,16 @@
+# KB1770: a wallet cannot pay after the network has lost its last payment
+
+**Found** by a model as a tester. After a restore from an archive, every later payment of such a wallet file waited for a coin that the ledger had as unspent.
+
+**Cause.** The wallet's lower bound of the sequence number never fell.
+
+**Fix. Invariant: a certified account whose checkpoint follows every verified outcome replaces the lower bound, also if it is lower.** The wallet asks for one if two gateways report a lower sequence number, or if a gateway claims a gap that the file does not show.
+It then fills the gap below any pending payment. A bound that is too low causes only a conflict.
+
+**Failed attempt.** Asking only when the submission had ended came too late, because the command's timeout had passed.
+
+**Cost.** One account proof when gateways lag behind the file.
+
+**Limit.** After a restore from an older backup, the wallet recovers only once the network has passed the last epoch that the file knows. The file still shows a lost payment as final.
+
+**Tests.** `TestFirstPurchaseAfterARestoreOfTheNetworkIsFinal`, and `TestWalletPaysAfterTheNetworkHasLostItsSpends`, whose traces the TypeScript wallet replays.
