@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +22,7 @@ func (d *depot) explainRefusal(ctx context.Context, fare *Fare, capture *Capture
 	for minCheckpoint, outdatedError := record.Epoch, error(nil); ; {
 		account, err := d.client.readExistingAccount(ctx, capture.Reserve, minCheckpoint)
 		if err != nil {
-			return cmp.Or(outdatedError, err)
+			return errors.Join(outdatedError, err)
 		}
 		register, err := d.client.readAccountOrAbsence(ctx, payment.ComputeRegisterAddress(capture.Reserve, voucher.Number/payment.VouchersPerRegister), account.Checkpoint.Number)
 		if err != nil {
