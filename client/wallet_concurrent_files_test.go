@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -122,6 +124,22 @@ func TestChosenAmountWithoutASearchNeedsAConfirmation(t *testing.T) {
 		wallet.config.ConfirmUnpaid, request.Reference = confirmAnyRequest, payment.Reference{2}
 		requireSign(t, wallet, request, 1)
 		f.requireDebit(t, 351)
+	})
+}
+
+// Each search precedes both payments, and the ledger settles each amount separately.
+func TestTwoAmountsThatAreChosenAtOnceArePaidOnce(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB9", "debit is 750") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		var group sync.WaitGroup
+		for _, amount := range []uint64{350, 400} {
+			wallet := f.openWallet(t, getWalletPath(t), routeRequests("/payments", delayRequests(100*time.Millisecond, f.serveHonestly), f.serveHonestly))
+			group.Go(func() { _, _, _ = wallet.Send(t.Context(), newTipRequest(amount)) })
+		}
+		group.Wait()
+		require.Len(t, f.applied, 1, "debit is %d", genesis.TestWalletBalance-f.getAccount().Balance)
 	})
 }
 

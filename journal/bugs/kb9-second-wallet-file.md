@@ -1,6 +1,6 @@
 # KB9: a second wallet file pays a request again
 
-**Closed for requests with a last epoch,** which the ledger settles once for each payer. For the others, a confirmation replaces the search. Tests: `TestRangedRequestIsPaidOnceByAnyFile`, `TestExactRequestNeedsAConfirmationAfterASkippedCoin`. Expected failures: `TestForgottenSaleHidesNoExactPaymentOfAnotherFile`, `TestForgottenSaleHidesNoShortSaleOfAnotherFile`.
+**Closed for requests with a last epoch,** which the ledger settles once for each payer. For the others, a confirmation replaces the search. Tests: `TestRangedRequestIsPaidOnceByAnyFile`, `TestExactRequestNeedsAConfirmationAfterASkippedCoin`. Expected failures: `TestForgottenSaleHidesNoExactPaymentOfAnotherFile`, `TestForgottenSaleHidesNoShortSaleOfAnotherFile`, `TestTwoAmountsThatAreChosenAtOnceArePaidOnce`.
 
 ## Renewed requests
 
