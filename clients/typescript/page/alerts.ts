@@ -1,29 +1,26 @@
 import { computePaidAmount } from "./amounts.js";
 import { type Status, getElement, setText } from "./dom.js";
 import { formatSummary } from "./list.js";
-import { isRefundOwed } from "./status.js";
+import { hasPendingRefund, isRefundOwed } from "./status.js";
 import type { StoredSale } from "./store.js";
 
-/** The notices above the form: every sale with a refund, and the paid sales that the form no longer shows. */
+const LATE_PAYMENT_TEXT = "It was paid while the terminal showed something else. Hand over the goods if you have not, or refund the payment.";
+
+/** The notices above the form. A debt, a pending refund and a payment that the form has never shown follow from the store, so they outlast a reload. */
 export class SaleAlerts {
-  /** The sales that were unpaid when this tab loaded or that its form has shown, less those whose notice the cashier has had. */
-  #coveredReferences: Set<string> | undefined;
+  /** The sale that the form showed last before the present one. Its notice lasts until the next selection. */
+  #previousReference: string | undefined;
   #selectedReference: string | undefined;
   #shownText = "";
 
-  constructor(private readonly onSettle: (sale: StoredSale) => void) {}
+  constructor(private readonly onSettle: (sale: StoredSale) => void, private readonly onDismiss: (sale: StoredSale) => void) {}
 
   showAlerts(sales: StoredSale[], selectedReference: string | undefined, getStatus: (sale: StoredSale) => Status): void {
-    const paidSales = sales.filter((sale) => computePaidAmount(sale) > 0n);
-    const covered = (this.#coveredReferences ??= new Set(sales.filter((sale) => !paidSales.includes(sale)).map(({ request }) => request.reference)));
-    if (this.#selectedReference && this.#selectedReference !== selectedReference) {
-      for (const sale of paidSales) covered.delete(sale.request.reference);
-      covered.add(this.#selectedReference);
-    }
+    if (this.#selectedReference && this.#selectedReference !== selectedReference) this.#previousReference = this.#selectedReference;
     this.#selectedReference = selectedReference;
-    const isCovered = ({ request }: StoredSale) => request.reference !== selectedReference && covered.has(request.reference);
-    const alerts = paidSales.filter((sale) => isRefundOwed(sale) || isCovered(sale)).map((sale) => ({ sale, status: getStatus(sale) }));
-    const text = JSON.stringify(alerts.map(({ sale, status }) => [sale.request.reference, status]));
+    const isCovered = (sale: StoredSale) => sale.request.reference !== selectedReference && (sale.isPaymentUnseen || hasPendingRefund(sale) || sale.request.reference === this.#previousReference);
+    const alerts = sales.filter((sale) => computePaidAmount(sale) > 0n && (isRefundOwed(sale) || isCovered(sale))).map((sale) => ({ sale, status: getStatus(sale) }));
+    const text = JSON.stringify(alerts.map(({ sale, status }) => [sale.request.reference, sale.isPaymentUnseen, status]));
     if (text === this.#shownText) return;
     this.#shownText = text;
     getElement("sale-alerts").replaceChildren(...alerts.map(({ sale, status }) => this.#createAlert(sale, status)));
@@ -32,9 +29,12 @@ export class SaleAlerts {
   #createAlert(sale: StoredSale, { state, headline, detail }: Status): HTMLElement {
     const alert = getElement<HTMLTemplateElement>("sale-alert").content.firstElementChild!.cloneNode(true) as HTMLElement;
     const [summary, button] = [`${formatSummary(sale)}: ${headline}.`, alert.querySelector("button")!];
-    alert.dataset.state = state;
-    setText(alert.querySelector("span")!, state === "refund" ? `${summary} ${detail}` : `Earlier sale, ${summary}`);
-    if (state === "refund") button.addEventListener("click", () => this.onSettle(sale));
+    const needsAttention = state === "refund" || hasPendingRefund(sale);
+    const isLate = !needsAttention && sale.isPaymentUnseen;
+    alert.dataset.state = isLate ? "unknown" : state;
+    setText(alert.querySelector("span")!, needsAttention ? `${summary} ${detail}` : `Earlier sale, ${summary}${isLate ? ` ${LATE_PAYMENT_TEXT}` : ""}`);
+    if (isLate) setText(button, "Dismiss");
+    if (isLate || state === "refund") button.addEventListener("click", () => (isLate ? this.onDismiss(sale) : this.onSettle(sale)));
     else button.remove();
     return alert;
   }

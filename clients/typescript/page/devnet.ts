@@ -71,10 +71,18 @@ export class Devnet {
     if (checkpoint) this.#checkpoint = { number: checkpoint.number, readAtMillis: Date.now() };
   }
 
+  hasRecentCheckpoint(): boolean {
+    return Math.abs(Date.now() - this.#checkpoint.readAtMillis) < MAX_CHECKPOINT_AGE_MILLIS;
+  }
+
   /** Returns a request that the ledger settles once for each payer, unless the page has no connection. */
   createSaleRequest(payee: string, amount: bigint, reference: string): PaymentRequest {
-    const isRecent = Math.abs(Date.now() - this.#checkpoint.readAtMillis) < MAX_CHECKPOINT_AGE_MILLIS;
-    return { ...this.createRequest(payee, amount, reference), ...(isRecent && { lastEpoch: computeLastEpoch(this.#checkpoint.number, REQUEST_LIFETIME_SECONDS) }) };
+    return { ...this.createRequest(payee, amount, reference), ...(this.hasRecentCheckpoint() && { lastEpoch: computeLastEpoch(this.#checkpoint.number, REQUEST_LIFETIME_SECONDS) }) };
+  }
+
+  /** Reports whether payment is ranged and has expired. Without a void, its refusal would wait minutes for its last epoch. */
+  needsExpiryVoid({ ranged, expiresAt }: SignedPayment): boolean {
+    return ranged !== undefined && expiresAt > 0 && this.getTimeMillis() >= 1000 * expiresAt;
   }
 
   signRequest(payer: Key, sequence: bigint, request: PaymentRequest): Promise<SignedPayment> {

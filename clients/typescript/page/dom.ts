@@ -8,16 +8,17 @@ export interface Status {
 }
 
 export const NETWORK_ERROR_TEXT = "The network does not answer, so the test customer sent no payment. Try again.";
+export const REFUND_NETWORK_ERROR_TEXT = "The network does not answer, so no refund was sent. Try again.";
 
 /** An error whose message is for the cashier. */
 export class MessageError extends Error {}
 
 /** Accepts a decimal comma, and no digits on one side of the separator. "1,000" is an error in either reading. */
-export function parseTypedAmount(text: string): bigint {
+export function parseTypedAmount(text: string, fieldName: string): bigint {
   try {
     return parseAmount(text.trim().replace(",", ".").replace(/^\./, "0.").replace(/^(\d+)\.$/, "$1"));
   } catch {
-    throw new MessageError("Enter an amount above zero with at most two decimals, such as 3.50.");
+    throw new MessageError(`${fieldName}: Enter an amount above zero, with at most two decimals and no thousands separator, such as 3.50 or 1000.00.`);
   }
 }
 

@@ -1,6 +1,7 @@
 // What the page tells the cashier about a sale. It says "Not paid" only after a verified refusal.
 import { type Notice, formatAmount } from "../src/index.js";
-import { addRefunds, computePaidAmount, computeTip, countFinalPayments, listOtherAmounts, listPaidPayments } from "./amounts.js";
+import { addRefunds, computePaidAmount, computeTip, countFinalPayments } from "./amounts.js";
+import { isUnderpaid, listDebts } from "./debts.js";
 import type { Status } from "./dom.js";
 import type { StoredSale } from "./store.js";
 
@@ -44,19 +45,17 @@ export function isUnresolved(sale: StoredSale): boolean {
   return sale.payment !== undefined && !sale.outcome;
 }
 
-const computeFinalRefunds = (sale: StoredSale) => addRefunds(sale, ({ outcome }) => outcome === "final");
-
-/** Reports whether refunds have left the shop no more than the price, or than one payment with its tip. */
-function hasRefundedExcess(sale: StoredSale): boolean {
-  const { request, isCancelled } = sale;
-  const largestAmount = listPaidPayments(sale).reduce((largest, { amount }) => (amount > largest ? amount : largest), 0n);
-  const keptAmount = isCancelled ? 0n : request.minAmount === undefined ? request.amount : largestAmount;
-  return computeFinalRefunds(sale) > 0n && computePaidAmount(sale) - computeFinalRefunds(sale) <= keptAmount;
+export function hasPendingRefund({ refunds = [] }: StoredSale): boolean {
+  return refunds.some(({ outcome }) => !outcome);
 }
 
 export function isRefundOwed(sale: StoredSale): boolean {
-  if (hasRefundedExcess(sale)) return false;
-  return countFinalPayments(sale) > (sale.settledCount ?? (sale.isCancelled ? 0 : 1)) || listOtherAmounts(sale).length > (sale.settledOtherCount ?? 0);
+  return listDebts(sale).length > 0;
+}
+
+/** Returns the end of an address, which tells the payers of one sale apart. */
+export function abbreviateAddress(address: string): string {
+  return `…${address.slice(-6)}`;
 }
 
 function describeCause(cause = ""): string {
@@ -130,15 +129,28 @@ function describeRequest(sale: StoredSale, check: BalanceCheck, nowMillis: numbe
   return { state: "closed", headline: sale.isCancelled ? "Withdrawn" : "Request expired", detail: `The balance shows no payment for it so far. ${remark}, and Sales then shows that.` };
 }
 
-/** Adds the refunds of a sale to the status of its payments. */
+/** Names each payer to whom a refund is owed. The cashier decides whether an underpayment is completed or returned. */
+function describeDebts(sale: StoredSale): string {
+  return listDebts(sale).map(({ payer, amount, refusedAmount }) => {
+    const [name, owedAmount] = [payer ? `Wallet ${abbreviateAddress(payer)}` : "A customer", isUnderpaid(sale) ? refusedAmount : amount];
+    return owedAmount > 0n ? ` ${name} is owed ${formatAmount(owedAmount)}.` : ` ${name} has paid less than the price, and the shop holds ${formatAmount(amount)} of that.`;
+  }).join("");
+}
+
+/** Adds the refunds and the debts of a sale to the status of its payments. */
 function describeRefunds(sale: StoredSale, paid: Status): Status {
-  const [pendingAmount, refundedAmount, latest] = [addRefunds(sale, ({ outcome }) => !outcome), computeFinalRefunds(sale), sale.refunds?.at(-1)];
-  if (pendingAmount > 0n) return { state: "pending", headline: `Refunding ${formatAmount(pendingAmount)}`, detail: "Not confirmed yet. Do not refund it in another way. The result appears by itself." };
-  const refusalText = latest?.outcome === "refused" ? ` The refund of ${formatAmount(latest.payment.amount)} was refused, and the customer has not received it.` : "";
-  if (refundedAmount === 0n) return { ...paid, detail: paid.detail + refusalText };
+  const [pendingAmount, refundedAmount] = [addRefunds(sale, ({ outcome }) => !outcome), addRefunds(sale, ({ outcome }) => outcome === "final")];
+  const [refusedAmount, debtText] = [listDebts(sale).reduce((sum, debt) => sum + debt.refusedAmount, 0n), describeDebts(sale)];
+  const remark = debtText + (isUnresolved(sale) ? " A further payment is not confirmed yet, and may be charged as well." : "");
+  if (pendingAmount > 0n) {
+    return { state: "pending", headline: `Refunding ${formatAmount(pendingAmount)}`, detail: `Not confirmed yet. Do not refund it in another way. The result appears by itself.${debtText && ` Until then:${debtText}`}` };
+  }
+  if (refusedAmount > 0n) {
+    return { state: "refund", headline: `Refund of ${formatAmount(refusedAmount)} refused`, detail: `Verified: the customer has not received it, and never will. Refund it again, or in another way.${remark}` };
+  }
+  if (refundedAmount === 0n) return { ...paid, state: debtText ? "refund" : paid.state, detail: paid.detail + debtText };
   const headline = `Refunded ${formatAmount(refundedAmount)} of ${formatAmount(computePaidAmount(sale))}`;
-  const remark = (isRefundOwed(sale) ? " A further refund is owed." : "") + (isUnresolved(sale) ? " A further payment is not confirmed yet, and may be charged as well." : "");
-  return { state: isRefundOwed(sale) ? "refund" : "closed", headline, detail: `Verified. The customer has received the refund.${refusalText}${remark}` };
+  return { state: debtText ? "refund" : "closed", headline, detail: `Verified.${debtText ? "" : " The customer has received the refund."}${remark}` };
 }
 
 export function describeSale(sale: StoredSale, progress: Progress, check: BalanceCheck, nowMillis: number): Status {

@@ -1,6 +1,6 @@
 // The page's durable state, in one IndexedDB database per network. All tabs of a browser share it.
 import type { Payment, PaymentRequest, SignedPayment } from "../src/index.js";
-import { getPaymentKey } from "./amounts.js";
+import { computePaidAmount, getPaymentKey } from "./amounts.js";
 import { createSeed } from "./seed.js";
 
 /** The page sends at most one payment for a sale, and stores it first. Wallets can send further ones. */
@@ -13,10 +13,15 @@ export interface StoredSale {
   payment?: SignedPayment;
   isCancelled?: boolean;
   cancelledAtMillis?: number;
-  /** The number of final payments when the cashier last confirmed that no refund is owed. */
+  /** The getPaymentKey of each payment for which the cashier has confirmed that no refund is owed. */
+  settledKeys?: string[];
+  /** The amounts of refused refunds that the cashier has settled in another way, by getPaymentKey. */
+  settledRefusedAmounts?: Record<string, bigint>;
+  /** A record without settledKeys has the number of settled final payments, and that of settled otherAmounts. */
   settledCount?: number;
-  /** The number of otherAmounts at that time. */
   settledOtherCount?: number;
+  /** The sale is paid, and no visible tab has shown it in the form since. */
+  isPaymentUnseen?: boolean;
   /** The code of a decline or the reason of a refusal. It has no proof. */
   cause?: string;
   /** Verified and irrevocable. "duplicate" means that another payment of the same customer has paid the sale. */
@@ -41,6 +46,10 @@ export interface StoredRefund {
   /** Verified and irrevocable. */
   outcome?: "final" | "refused";
   epoch?: number;
+  /** No other payment could be the one for the goods when the refund was made. The default is true for the first payment. */
+  isOfPurchase?: boolean;
+  /** The part of the amount that repeats refused refunds. The default is as much as the preceding refunds allow. */
+  retriedAmount?: bigint;
 }
 
 const DATABASE_VERSION = 1;
@@ -82,37 +91,36 @@ export class Store {
     this.#announceChange();
   }
 
-  /** Applies getChange to the stored sale atomically, unless the sale has its outcome. */
-  async updateSale(reference: string, getChange: (sale: StoredSale) => Partial<StoredSale>): Promise<StoredSale> {
-    const updated = await this.#updateRecord<StoredSale>("sales", reference, (sale) => (sale!.outcome ? sale! : { ...sale!, ...getChange(sale!) }));
+  /** Applies getChange to the stored sale atomically. */
+  async changeSale(reference: string, getChange: (sale: StoredSale) => Partial<StoredSale>): Promise<StoredSale> {
+    const updated = await this.#updateRecord<StoredSale>("sales", reference, (sale) => {
+      const changed = { ...sale!, ...getChange(sale!) };
+      return computePaidAmount(sale!) === 0n && computePaidAmount(changed) > 0n ? { ...changed, isPaymentUnseen: true } : changed;
+    });
     this.#announceChange();
     return updated;
+  }
+
+  /** Is changeSale, unless the sale has its outcome. */
+  updateSale(reference: string, getChange: (sale: StoredSale) => Partial<StoredSale>): Promise<StoredSale> {
+    return this.changeSale(reference, (sale) => (sale.outcome ? {} : getChange(sale)));
   }
 
   /** Adds the result of getCoin, unless that is undefined, to the walletCoins of the stored sale. */
   async addWalletCoin(payment: Payment, getCoin: (sale: StoredSale) => string | undefined): Promise<void> {
-    await this.#updateRecord<StoredSale>("sales", payment.reference, (sale) => {
-      const coin = getCoin(sale!);
-      return coin ? { ...addWalletPayment(sale!, payment), walletCoins: [...new Set([...(sale!.walletCoins ?? []), coin])] } : sale!;
+    await this.changeSale(payment.reference, (sale) => {
+      const coin = getCoin(sale);
+      return coin ? { ...addWalletPayment(sale, payment), walletCoins: [...new Set([...(sale.walletCoins ?? []), coin])] } : {};
     });
-    this.#announceChange();
   }
 
   async addOtherAmount(payment: Payment, paymentId: string): Promise<void> {
-    await this.#updateRecord<StoredSale>("sales", payment.reference, (sale) => ({ ...addWalletPayment(sale!, payment), otherAmounts: { ...sale!.otherAmounts, [paymentId]: payment.amount } }));
-    this.#announceChange();
+    await this.changeSale(payment.reference, (sale) => ({ ...addWalletPayment(sale, payment), otherAmounts: { ...sale.otherAmounts, [paymentId]: payment.amount } }));
   }
 
   /** Replaces the refunds of the stored sale atomically. */
-  async updateRefunds(reference: string, getRefunds: (sale: StoredSale) => StoredRefund[]): Promise<StoredSale> {
-    const updated = await this.#updateRecord<StoredSale>("sales", reference, (sale) => ({ ...sale!, refunds: getRefunds(sale!) }));
-    this.#announceChange();
-    return updated;
-  }
-
-  async settleSale(reference: string, settledCount: number, settledOtherCount: number): Promise<void> {
-    await this.#updateRecord<StoredSale>("sales", reference, (sale) => ({ ...sale!, settledCount, settledOtherCount }));
-    this.#announceChange();
+  updateRefunds(reference: string, getRefunds: (sale: StoredSale) => StoredRefund[]): Promise<StoredSale> {
+    return this.changeSale(reference, (sale) => ({ refunds: getRefunds(sale) }));
   }
 
   /** Returns the seed of a key in hex, which it draws at the first use of name. */

@@ -1,9 +1,10 @@
 import { type Key, SaleMismatchError, type SignedPayment, createSecret, deriveReference, formatAmount, formatRequest, parsePayment } from "../src/index.js";
 import { checkSale, hasValidSignature } from "../src/payment.js";
 import { SaleAlerts } from "./alerts.js";
-import { computePaidAmount, countFinalPayments, listOtherAmounts } from "./amounts.js";
+import { computePaidAmount } from "./amounts.js";
+import { settleDebts } from "./debts.js";
 import type { Devnet } from "./devnet.js";
-import { MessageError, NETWORK_ERROR_TEXT, type Status, describeError, getElement, parseTypedAmount, setText, showStatus } from "./dom.js";
+import { MessageError, NETWORK_ERROR_TEXT, REFUND_NETWORK_ERROR_TEXT, type Status, describeError, getElement, parseTypedAmount, setText, showStatus } from "./dom.js";
 import type { Faucet } from "./faucet.js";
 import { SaleList, formatSummary } from "./list.js";
 import { Refunds } from "./refunds.js";
@@ -13,6 +14,8 @@ import type { Store, StoredSale } from "./store.js";
 import type { Watcher } from "./watcher.js";
 
 const RENDER_INTERVAL_MILLIS = 500;
+/** The key of the selected reference in sessionStorage, which each tab keeps across a reload. */
+const SELECTION_KEY = "selected-reference";
 const DRAFT_STATUS: Status = { state: "idle", headline: "No request yet", detail: "Press New sale to show its code." };
 const PREPARING_STATUS: Status = { state: "pending", headline: "Preparing a test customer", detail: "" };
 
@@ -35,7 +38,12 @@ export class Till {
   readonly #resolver: Resolver;
   readonly #refunds: Refunds;
   readonly #list: SaleList;
-  readonly #alerts = new SaleAlerts((sale) => void this.#runAction(() => this.store.settleSale(sale.request.reference, countFinalPayments(sale), listOtherAmounts(sale).length)));
+  readonly #alerts = new SaleAlerts(
+    (shown) => void this.#runAction(() => this.store.changeSale(shown.request.reference, (current) => ({ ...settleDebts(current, shown), isPaymentUnseen: false }))),
+    (shown) => void this.#runAction(() => this.#markPaymentSeen(shown)),
+  );
+  /** The sales for which this tab has called markPaymentSeen while rendering. */
+  readonly #seenReferences = new Set<string>();
   #sales: StoredSale[] = [];
   /** The sale that the form shows. It is undefined after an edit, until the form is stored as a new sale. */
   #selectedReference: string | undefined;
@@ -50,25 +58,30 @@ export class Till {
   constructor(private readonly devnet: Devnet, private readonly store: Store, private readonly watcher: Watcher, private readonly faucet: Faucet, private readonly shop: Key) {
     this.#refunds = new Refunds(devnet, store, shop);
     this.#resolver = new Resolver(devnet, store, () => this.#renderTill());
-    this.#list = new SaleList((sale) => this.#showSale(sale), () => this.#renderTill());
+    this.#list = new SaleList((sale) => {
+      this.#showSale(sale);
+      this.#focusStatus();
+      this.#scrollToSale();
+    }, () => this.#renderTill());
   }
 
-  /** Shows the newest sale, or a new one if there is none. */
+  /** Shows the sale of this tab before a reload, or the newest, or a new one if there is none. */
   async startTill(): Promise<void> {
     this.store.onChange = () => void this.#loadSales();
     await this.#loadSales();
-    const [newest] = this.#sales;
-    if (newest) this.#showSale(newest);
+    const initial = this.#sales.find(({ request }) => request.reference === sessionStorage.getItem(SELECTION_KEY)) ?? this.#sales[0];
+    if (initial) this.#showSale(initial);
     else await this.#runAction(() => this.#createSale());
 
     getElement("sale-form").addEventListener("input", () => this.#selectSale(undefined));
     // Without an edit, Enter or the second half of a double click would cover the shown sale with an identical one. Enter follows only a paid one.
-    for (const input of [this.#itemInput, this.#amountInput]) {
-      input.addEventListener("keydown", (event) => {
-        const shown = this.#getSelectedSale();
-        if (event.key === "Enter" && shown && (event.repeat || computePaidAmount(shown) === 0n)) event.preventDefault();
-      });
-    }
+    document.addEventListener("keydown", (event) => {
+      if (event.key !== "Enter") return;
+      const [shown, target] = [this.#getSelectedSale(), event.target as HTMLElement];
+      const isBlocked = shown !== undefined && (event.repeat || computePaidAmount(shown) === 0n);
+      if (isBlocked && target.matches("#sale-form input")) event.preventDefault();
+      if (shown && !isBlocked && target.matches("body, #sale-status")) getElement<HTMLFormElement>("sale-form").requestSubmit();
+    });
     getElement("new-sale").addEventListener("click", (event) => {
       if (event.detail > 1 && this.#selectedReference) event.preventDefault();
     });
@@ -84,6 +97,7 @@ export class Till {
     getElement("submit-signed").addEventListener("click", () => this.#runAction(() => this.#payWithPastedText()));
     getElement("cancel").addEventListener("click", () => this.#runAction(() => this.#cancelSale()));
     getElement<HTMLFieldSetElement>("sale-controls").disabled = false;
+    this.#scrollToSale();
     setInterval(() => this.#renderTill(), RENDER_INTERVAL_MILLIS);
   }
 
@@ -100,6 +114,7 @@ export class Till {
 
   #selectSale(reference: string | undefined): void {
     this.#selectedReference = reference;
+    if (reference) sessionStorage.setItem(SELECTION_KEY, reference);
     this.#formVersion++;
     this.#errorText = "";
     this.#renderTill();
@@ -111,9 +126,25 @@ export class Till {
     this.#selectSale(sale.request.reference);
   }
 
+  /** Enter in the status box starts the next sale. Unlike a field, the box opens no on-screen keyboard. */
+  #focusStatus(): void {
+    getElement("sale-status").focus({ preventScroll: true });
+  }
+
+  /** If not both fit the screen, the code takes precedence over the status. */
+  #scrollToSale(): void {
+    for (const id of ["sale-status", "qr"]) getElement(id).scrollIntoView({ block: "nearest" });
+  }
+
+  #markPaymentSeen({ request }: StoredSale): Promise<StoredSale> {
+    return this.store.changeSale(request.reference, () => ({ isPaymentUnseen: false }));
+  }
+
   async #runAction(action: () => Promise<unknown>): Promise<void> {
     if (this.#isBusy) return;
     [this.#isBusy, this.#errorText] = [true, ""];
+    // A button loses the focus when it is disabled.
+    if (document.activeElement instanceof HTMLButtonElement) this.#focusStatus();
     this.#renderTill();
     try {
       await action();
@@ -123,12 +154,13 @@ export class Till {
     }
     [this.#isBusy, this.#preparedReference] = [false, undefined];
     this.#renderTill();
-    getElement(this.#errorText ? "sale-error" : "sale-status").scrollIntoView({ block: "nearest" });
+    if (this.#errorText) getElement("sale-error").scrollIntoView({ block: "nearest" });
+    else this.#scrollToSale();
   }
 
   async #createSale(): Promise<StoredSale> {
     this.#selectSale(undefined);
-    const [item, amount, formVersion, secret] = [this.#itemInput.value.trim(), parseTypedAmount(this.#amountInput.value), this.#formVersion, createSecret()];
+    const [item, amount, formVersion, secret] = [this.#itemInput.value.trim(), parseTypedAmount(this.#amountInput.value, "Amount"), this.#formVersion, createSecret()];
     const tipFields = this.#tipCheckbox.checked && { minAmount: amount };
     const request = { ...this.devnet.createSaleRequest(this.shop.address, amount, await deriveReference(secret)), ...tipFields };
     const sale = { item, request, secret, createdAtMillis: this.devnet.getTimeMillis() };
@@ -141,7 +173,7 @@ export class Till {
   async #payWithTestCustomer(): Promise<void> {
     const { request } = this.#getSelectedSale() ?? (await this.#createSale());
     const tipText = request.minAmount === undefined ? "" : getElement<HTMLInputElement>("tip").value;
-    const amount = request.amount + (/^[\s0.,]*$/.test(tipText) ? 0n : parseTypedAmount(tipText));
+    const amount = request.amount + (/^[\s0.,]*$/.test(tipText) ? 0n : parseTypedAmount(tipText, "Tip"));
     this.#preparedReference = request.reference;
     this.#renderTill();
     const customer = await this.faucet.createCustomer(amount);
@@ -172,6 +204,7 @@ export class Till {
     this.watcher.watchSale(document.hidden ? undefined : sale);
     const { balanceCheck } = this.watcher;
     if (this.#wasOffline && !balanceCheck.hasFailed && this.#errorText === NETWORK_ERROR_TEXT) this.#errorText = "";
+    if (this.#errorText === REFUND_NETWORK_ERROR_TEXT && this.devnet.hasRecentCheckpoint()) this.#errorText = "";
     this.#wasOffline = balanceCheck.hasFailed;
     const getStatus = (shown: StoredSale) => describeSale(shown, this.#resolver.getProgress(shown), this.watcher.getBalanceCheck(shown), nowMillis);
     const isPreparing = isOpen && this.#preparedReference === sale.request.reference;
@@ -193,10 +226,14 @@ export class Till {
     for (const [id, isEnabled] of [["new-sale", true], ["pay", !sale || isOpen], ["submit-signed", isOpen], ["cancel", isCancellable]] as const) {
       getElement<HTMLButtonElement>(id).disabled = this.#isBusy || !isEnabled;
     }
-    getElement("tip-label").hidden = !isOpen || sale.request.minAmount === undefined;
+    getElement("tip-label").hidden = sale ? !isOpen || sale.request.minAmount === undefined : !this.#tipCheckbox.checked;
     getElement<HTMLButtonElement>("refund").disabled = this.#isBusy;
     this.#refunds.showForm(sale);
     this.#list.showSales(this.#sales, this.#selectedReference, getStatus);
     this.#alerts.showAlerts(this.#sales, this.#selectedReference, getStatus);
+    if (sale?.isPaymentUnseen && !document.hidden && !this.#seenReferences.has(sale.request.reference)) {
+      this.#seenReferences.add(sale.request.reference);
+      this.#markPaymentSeen(sale).catch(console.error); // After a failed write, the sale gets a notice.
+    }
   }
 }

@@ -4,8 +4,9 @@ import { computePaidAmount } from "./amounts.js";
 import { type BalanceCheck, isUnresolved } from "./status.js";
 import type { Store, StoredSale } from "./store.js";
 
-/** A browser opens six connections to one host, so one tab at a time keeps this many open, for WATCH_SLICE_MILLIS. */
+/** A browser opens six connections to one host. So a tab watches only while it holds one of these locks, with that many connections, for WATCH_SLICE_MILLIS. */
 const FANOUT = 2;
+const WATCH_LOCKS = [{ name: "watch", fanout: FANOUT }, { name: "second-watch", fanout: 1 }] as const;
 const WATCH_SLICE_MILLIS = 10_000;
 /** The search of one sale gets this timeout, plus SEARCH_ROUND_TRIPS times the duration of a read of the balance. */
 const SEARCH_TIMEOUT_MILLIS = 400;
@@ -58,8 +59,15 @@ export class Watcher {
 
   async #runWatch({ request }: StoredSale, signal: AbortSignal): Promise<void> {
     while (!signal.aborted) {
-      const watchSlice = () => this.#storePayments(request, WATCH_SLICE_MILLIS, signal);
-      await navigator.locks.request("watch", { signal }, () => Promise.all([watchSlice(), waitMillis(WATCH_SLICE_MILLIS, signal)])).catch(ignoreNoPayment);
+      const watchSlice = (fanout: number) => Promise.all([this.#storePayments(request, WATCH_SLICE_MILLIS, signal, fanout), waitMillis(WATCH_SLICE_MILLIS, signal)]);
+      // The first lock that is granted withdraws the request for the other.
+      const granted = new AbortController();
+      const options = { signal: AbortSignal.any([signal, granted.signal]) };
+      await Promise.all(WATCH_LOCKS.map(({ name, fanout }) => navigator.locks.request(name, options, () => {
+        if (granted.signal.aborted) return undefined;
+        granted.abort();
+        return watchSlice(fanout);
+      }).catch(ignoreNoPayment)));
     }
   }
 
@@ -94,10 +102,10 @@ export class Watcher {
   }
 
   /** After a failed write, the next watch or search gets the payment again. */
-  async #storePayments(request: StoredSale["request"], timeoutMillis: number, signal?: AbortSignal): Promise<void> {
+  async #storePayments(request: StoredSale["request"], timeoutMillis: number, signal?: AbortSignal, fanout = FANOUT): Promise<void> {
     const onUnmatched = ({ payment, paymentId }: ReceivedPayment) => void this.store.addOtherAmount(payment, paymentId).catch(console.error);
     const onPayment = (received: ReceivedPayment) => void this.#storePayment(received).catch(console.error);
-    await this.client.watchPayments(request, onPayment, { timeoutMillis, signal, fanout: FANOUT, onUnmatched }).catch(ignoreNoPayment);
+    await this.client.watchPayments(request, onPayment, { timeoutMillis, signal, fanout, onUnmatched }).catch(ignoreNoPayment);
   }
 
   async #storePayment({ payment, paymentId }: ReceivedPayment): Promise<void> {

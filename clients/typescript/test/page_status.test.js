@@ -10,6 +10,8 @@ const directory = mkdtempSync(join(tmpdir(), "voltra-page-"));
 cpSync(new URL("../../../internal/terminalpage/static/generated", import.meta.url), directory, { recursive: true });
 writeFileSync(join(directory, "package.json"), '{"type": "module"}');
 const { computePaidAmount, computeRefundableAmount, getPaymentKey } = await import(pathToFileURL(join(directory, "page/amounts.js")));
+const { classifyRefund, listDebts, settleDebts } = await import(pathToFileURL(join(directory, "page/debts.js")));
+const { computeRefundedBounds } = await import(pathToFileURL(join(directory, "page/refunds.js")));
 const { describeSale } = await import(pathToFileURL(join(directory, "page/status.js")));
 rmSync(directory, { recursive: true });
 
@@ -39,8 +41,91 @@ test("a tip counts once, and only a refusal frees the amount of a refund", () =>
   const [paymentKey, first] = [getPaymentKey(payment), { ...payment, ranged: { lastEpoch: 9, nonce: 2 } }];
   const sale = { request: { amount: 350n, minAmount: 350n }, payment, outcome: "duplicate", walletCoins: ["b"], walletPayments: { [getPaymentKey(first)]: first } };
   assert.equal(computePaidAmount(sale), 400n);
-  for (const [outcome, ...expected] of [[undefined, "Refunding 1.00", 300n], ["final", "Refunded 1.00 of 4.00", 300n], ["refused", "Paid earlier", 400n]]) {
+  for (const [outcome, ...expected] of [[undefined, "Refunding 1.00", 300n], ["final", "Refunded 1.00 of 4.00", 300n], ["refused", "Refund of 1.00 refused", 400n]]) {
     const refunded = { ...sale, refunds: [{ paymentKey, payment: { amount: 100n }, outcome }] };
     assert.deepEqual([describeSale(refunded, {}, {}, 0).headline, computeRefundableAmount(refunded, first)], expected);
   }
+});
+
+/** Applies steps such as "pay a 500", "refund a 200", "final 0", "refused 0", "cancel" and "settle" to a sale of 5.00. */
+function runSteps(steps, classify = classifyRefund) {
+  const sale = { request: { amount: 500n, expiresAt: 300 }, walletPayments: {}, refunds: [] };
+  for (const [action, name, amountText = "0"] of steps.split(", ").map((step) => step.split(" "))) {
+    const amount = BigInt(amountText);
+    if (action === "pay") {
+      const payment = { payer: name, amount, expiresAt: 300, sequence: 0n };
+      sale.walletPayments[getPaymentKey(payment)] = payment;
+      if (amount === sale.request.amount) (sale.walletCoins ??= []).push(name);
+      else (sale.otherAmounts ??= {})[name] = amount;
+    } else if (action === "refund") {
+      const paymentKey = getPaymentKey(Object.values(sale.walletPayments).find(({ payer }) => payer === name));
+      sale.refunds.push({ paymentKey, payment: { amount }, ...classify(sale, paymentKey, amount) });
+    } else if (action === "settle") Object.assign(sale, settleDebts(sale, sale));
+    else if (action === "cancel") sale.isCancelled = true;
+    else sale.refunds[name].outcome = action;
+  }
+  return sale;
+}
+
+const formatDebts = (sale) => listDebts(sale).map(({ payer, amount }) => `${payer} ${amount}`).join(", ");
+
+test("each payment has its own debt until it is refunded or settled", () => {
+  for (const [steps, expected] of [
+    ["pay a 500, refund a 200, final 0", ""],
+    ["pay a 500, pay b 500", "b 500"],
+    ["pay a 500, pay b 500, refund b 500", "b 500"],
+    ["pay a 500, pay b 500, refund b 500, final 0", ""],
+    ["pay a 500, pay b 500, refund a 500, final 0", ""],
+    ["pay a 500, pay b 500, refund b 200, final 0", "b 300"],
+    ["pay a 500, pay b 500, refund b 250, final 0, refund a 250, final 1", "b 250"],
+    ["pay a 500, pay b 500, pay c 500, refund c 500, final 0", "b 500"],
+    ["pay a 500, refund a 500, final 0, pay b 500", "b 500"],
+    ["pay a 500, refund a 200, final 0, pay b 500, refund a 300, final 1", "b 500"],
+    ["pay a 500, refund a 500, final 0, pay b 500, refund b 500, final 1", ""],
+    ["pay a 500, pay b 500, refund a 500, final 0, refund b 500, final 1, pay c 500", "c 500"],
+    ["pay a 500, pay b 500, settle, pay c 500", "c 500"],
+    ["pay a 300, refund a 100, final 0", "a 200"],
+    ["pay a 300, refund a 300, final 0, pay b 500", ""],
+    ["pay a 600, refund a 40, final 0", "a 60"],
+    ["pay a 600, refund a 100, final 0", ""],
+    ["pay a 600, pay b 500", "a 600"],
+    ["cancel, pay a 500, refund a 200, final 0", "a 300"],
+    ["pay a 500, refund a 200, refused 0", "a 200"],
+    ["pay a 500, refund a 200, refused 0, refund a 200, refused 1", "a 200"],
+    ["pay a 500, refund a 200, refused 0, refund a 50, final 1", "a 150"],
+    ["pay a 500, refund a 200, refused 0, refund a 200, final 1", ""],
+    ["pay a 500, refund a 200, refund a 300, final 1, refused 0", "a 200"],
+    ["pay a 500, refund a 200, refund a 300, refused 1, refused 0", "a 500"],
+    ["pay a 500, refund a 200, refused 0, settle", ""],
+    ["pay a 500, refund a 200, refused 0, settle, refund a 100, refused 1", "a 100"],
+    ["pay a 500, pay b 500, refund b 500, refused 0, settle", ""],
+    ["pay a 500, pay b 500, refund a 100, refused 0, refund b 500, final 1", "a 100"],
+  ]) {
+    const sale = runSteps(steps);
+    assert.equal(formatDebts(sale), expected, steps);
+    const isPending = sale.refunds.some(({ outcome }) => !outcome);
+    if (!isPending) assert.equal(describeSale(sale, {}, {}, 0).state === "refund", expected !== "", steps);
+  }
+});
+
+test("a record without isOfPurchase, retriedAmount and settledKeys has its debts", () => {
+  for (const [steps, fields, expected] of [
+    ["pay a 500, refund a 500, final 0, pay b 500", {}, "b 500"],
+    ["pay a 500, pay b 500, refund b 500, final 0", {}, ""],
+    ["pay a 500, refund a 200, refused 0", {}, "a 200"],
+    ["pay a 500, refund a 200, refused 0, refund a 200, final 1", {}, ""],
+    ["pay a 500, pay b 500, pay c 500", { settledCount: 2, settledOtherCount: 0 }, "c 500"],
+  ]) assert.equal(formatDebts({ ...runSteps(steps, () => ({})), ...fields }), expected, steps);
+});
+
+test("Settled covers only the debts that the cashier has seen", () => {
+  const shownSteps = "pay a 500, pay b 500, refund a 100";
+  const current = runSteps(`${shownSteps}, refused 0, pay c 500`);
+  assert.equal(formatDebts({ ...current, ...settleDebts(current, runSteps(shownSteps)) }), "a 100, c 500");
+});
+
+test("a pending refund is never certain to be in the balance", () => {
+  const refunds = [{ outcome: "final", epoch: 7 }, { outcome: "final", epoch: 8 }, {}, { outcome: "refused" }].map((fields, index) => ({ ...fields, createdAtMillis: 0, payment: { amount: 10n ** BigInt(index) } }));
+  assert.equal(computeRefundedBounds([{ refunds }], 7, 1000), undefined);
+  assert.deepEqual(computeRefundedBounds([{ refunds }], 7, 600_000), { minAmount: 1n, maxAmount: 111n });
 });

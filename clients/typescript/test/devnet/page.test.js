@@ -528,6 +528,180 @@ test("refunding the second payment of a sale removes its notice", () => runWithN
   assert.equal(await shop.textContent("#sale-alerts"), "");
 }));
 
+const getBalance = async (walletIndex) => (await client.getAccount((await Key.deriveTestWallet(walletIndex)).address, 30_000)).balance;
+const getWalletName = async (walletIndex) => `Wallet …${(await Key.deriveTestWallet(walletIndex)).address.slice(-6)}`;
+const isVoid = (url) => url.pathname.endsWith("/v1/voids");
+
+async function reloadPage(target) {
+  await target.reload();
+  await target.waitForSelector("#new-sale:enabled");
+}
+
+/** Opens a page that follows the browser's clock, which the test can advance. */
+function openPageWithClock() {
+  return openPage(undefined, async (opened) => {
+    await opened.route("**/genesis.json", (route) => (route.request().method() === "HEAD" ? route.abort() : route.fulfill({ path: manifest.genesis_path })));
+    await opened.clock.install();
+  });
+}
+
+test("partial refunds go to the chosen payer, whose debt stays visible until it is paid", async () => {
+  for (const chosenIndex of [1, 0]) {
+    await runWithNewShop(async (shop) => {
+      await createSale("Cake", "20", shop);
+      const [uri, wallets] = [await shop.textContent("#uri"), [nextWalletIndex, nextWalletIndex + 1]];
+      for (const expectedText of ["Final", "Paid 2 times"]) {
+        payFromNewWallet(uri);
+        await waitForText("#sale-status", expectedText, shop);
+      }
+      await shop.selectOption("#refunded-payment", { index: chosenIndex });
+      await refundAmount("10", shop);
+      await waitForText("#sale-status", "Refunded 10.00 of 40.00", shop);
+      await refundAmount("5", shop);
+      await waitForText("#sale-status", "Refunded 15.00 of 40.00", shop);
+      await reloadPage(shop);
+      await waitForText("#sale-alerts", `${await getWalletName(wallets[chosenIndex])} is owed 5.00`, shop);
+      await refundAmount("5", shop);
+      await waitForText("#sale-status[data-state=closed]", "Refunded 20.00 of 40.00", shop);
+      assert.equal(await shop.textContent("#sale-alerts"), "");
+      await refundAmount("5", shop);
+      await waitForText("#sale-error", "Choose the payment", shop);
+      assert.deepEqual(await Promise.all([wallets[chosenIndex], wallets[1 - chosenIndex]].map(getBalance)), [100_000n, 98_000n]);
+    });
+  }
+});
+
+test("an earlier refund hides no later payment of the sale", () => runWithNewShop(async (shop) => {
+  const uri = await shop.textContent("#uri");
+  payFromNewWallet(uri);
+  await refundAmount("3.50", shop);
+  await waitForText("#sale-status", "Refunded 3.50 of 3.50", shop);
+  await createSale("Next", "20", shop);
+  await reloadPage(shop);
+  payFromNewWallet(uri);
+  const expectedText = `${await getWalletName(nextWalletIndex - 1)} is owed 3.50`;
+  await waitForText("#sale-alerts", expectedText, shop);
+  await reloadPage(shop);
+  await waitForText("#sale-alerts", expectedText, shop);
+  assert.doesNotMatch(await shop.textContent("#sale-alerts"), /has received/);
+}));
+
+test("a pending refund is not paid, and one that expires is refused at once and stays owed", async () => {
+  const shop = await openPageWithClock();
+  payFromNewWallet(await shop.textContent("#uri"));
+  const walletIndex = nextWalletIndex - 1;
+  await waitForText("#balance", /^3.50$/, shop);
+  const isSending = (url) => isSubmission(url) || isVoid(url);
+  await shop.route(isSending, (route) => route.abort());
+  await refundAmount("2", shop);
+  await waitForText("#unresolved-count", "1 not confirmed", shop);
+  await createSale("Next", "20", shop);
+  await reloadPage(shop);
+  await waitForText("#sale-alerts", "Refunding 2.00", shop);
+  await shop.clock.fastForward(301_000);
+  await waitForText("#sale-status", "Request expired", shop);
+  // The search for unverified money precedes a warning.
+  for (let count = 0; count < 6; count++) await shop.waitForRequest((request) => request.method() === "HEAD");
+  assert.ok(await shop.isHidden("#unmatched-warning"));
+
+  await shop.route(isVoid, (route) => route.continue());
+  const expectedText = new RegExp(`Refund of 2.00 refused.*${await getWalletName(walletIndex)} is owed 2.00`);
+  await waitForText("#sale-alerts", expectedText, shop);
+  assert.equal(await getBalance(walletIndex), 99_650n);
+  await shop.unrouteAll({ behavior: "ignoreErrors" });
+  await reloadPage(shop);
+  await waitForText("#sale-alerts", expectedText, shop);
+  await shop.click(`${getRowSelector("Flat white")}[data-state=refund]`);
+  await refundAmount("2", shop);
+  await waitForText("#sale-status[data-state=closed]", "Refunded 2.00 of 3.50", shop);
+  assert.equal(await shop.textContent("#sale-alerts"), "");
+  assert.equal(await getBalance(walletIndex), 99_850n);
+  await shop.context().close();
+});
+
+test("a pasted payment that expires unsent is refused without a wait for its last epoch", async () => {
+  const shop = await openPageWithClock();
+  const payer = await Key.deriveTestWallet(nextWalletIndex++);
+  await shop.route(isSubmission, (route) => route.abort());
+  await pastePayment(formatPayment(await payer.signPayment(network.id, { ...parseRequest(await shop.textContent("#uri")), sequence: 0n })), shop);
+  await waitForText("#unresolved-count", "1 not confirmed", shop);
+  await shop.clock.fastForward(301_000);
+  await waitForText("#sale-status", "Not paidThe payment has expired", shop);
+  await shop.context().close();
+});
+
+test("a double click on Refund pays once without an error, a reload keeps its sale, and Enter follows any button", () => runWithNewShop(async (shop) => {
+  const waitForNextSale = async (expectedCount) => {
+    await shop.keyboard.press("Enter");
+    await waitForText("#sale-status", "Waiting for the customer", shop);
+    assert.equal(await shop.locator("#sales li").count(), expectedCount);
+  };
+  await shop.click("#pay");
+  await waitForState("sale-status", "final", shop);
+  await shop.waitForSelector("#new-sale:enabled");
+  await waitForNextSale(2);
+  await shop.click("#sales li[data-state=final]");
+  await refundAmount("1", shop);
+  await waitForText("#sale-status", "Refunded 1.00", shop);
+  await shop.click("#refund");
+  await shop.waitForSelector("#refund:enabled");
+  assert.equal(await shop.textContent("#sale-error"), "");
+  await waitForNextSale(3);
+  await shop.click("#sales li[data-state=closed]");
+  await reloadPage(shop);
+  await waitForText("#sale-status", "Refunded 1.00 of 3.50", shop);
+  await waitForNextSale(4);
+}));
+
+test("the test tip is visible before Pay and in the row, and a second Enter on its checkbox adds no sale", () => runWithNewShop(async (shop) => {
+  await shop.check("#allows-tip");
+  assert.ok(await shop.isVisible("#tip"));
+  await shop.press("#allows-tip", "Enter");
+  await shop.waitForSelector("#qr");
+  await shop.waitForSelector("#new-sale:enabled");
+  await shop.press("#allows-tip", "Enter");
+  await shop.fill("#tip", "1,000.00");
+  await shop.click("#pay");
+  await waitForText("#sale-error", /^Tip: .*no thousands separator/, shop);
+  await shop.fill("#tip", "1");
+  await shop.click("#pay");
+  await waitForState("sale-status", "final", shop);
+  assert.deepEqual(await shop.locator("#sales .summary").allTextContents(), ["Flat white · 3.50 + 1.00 tip", "Flat white · 3.50"]);
+}));
+
+test("the notice of a late payment outlasts typing and a reload, and leaves the code on a small screen", async () => {
+  const shop = await openPage(await browser.newContext({ viewport: { width: 360, height: 640 } }));
+  const assertOnScreen = async (selector, target) => {
+    const { y, height } = await target.locator(selector).boundingBox();
+    assert.ok(y > -1 && y + height < 641, `${selector} is at ${[y, height]}`);
+  };
+  const uri = await shop.textContent("#uri");
+  await createSale("Next", "20", shop);
+  payFromNewWallet(uri);
+  const noticeSelector = '#sale-alerts p[data-state=unknown]:has-text("Flat white")';
+  await shop.waitForSelector(noticeSelector);
+  await createSale("Third", "21", shop);
+  await reloadPage(shop);
+  await shop.waitForSelector(noticeSelector);
+  const otherTab = await openPage(shop.context());
+  await assertOnScreen("#qr", otherTab);
+  await otherTab.close();
+  await shop.click(`${noticeSelector} button`);
+  await shop.waitForSelector("#sale-alerts p", { state: "detached" });
+  await shop.click(getRowSelector("Flat white"));
+  await assertOnScreen("#sale-status", shop);
+  await shop.context().close();
+});
+
+test("a window watches its sale while another holds the watch lock", () => runWithNewShop(async (shop) => {
+  // The slice of another window never ends, and no balance starts a search.
+  await shop.context().route("**/v1/accounts/**", (route) => route.abort());
+  await shop.evaluate(() => void navigator.locks.request("watch", () => new Promise(() => {})));
+  await createSale("Second window", "2", shop);
+  payFromNewWallet(await shop.textContent("#uri"));
+  await waitForState("sale-status", "final", shop);
+}));
+
 test("a stray payment leaves a withdrawn sale withdrawn, and a late payment has its notice after a reload", () => runWithNewShop(async (shop) => {
   await waitForText("#balance", "0.00", shop);
   await createSale("Late", "1", shop);
@@ -537,6 +711,9 @@ test("a stray payment leaves a withdrawn sale withdrawn, and a late payment has 
   payFromNewWallet(uri.replace(/amount=1.00&reference=\w+/, `amount=9.00&reference=${createReference()}`));
   await waitForText("#unmatched-warning:visible", /^9.00 of it/, shop);
   await waitForText("#sale-status", /^Withdrawn/, shop);
+  await shop.click("#dismiss-unmatched");
+  for (let count = 0; count < 2; count++) await shop.waitForRequest((request) => request.method() === "HEAD");
+  assert.ok(await shop.isHidden("#unmatched-warning"));
   await shop.reload();
   await shop.waitForSelector("#new-sale:enabled");
   payFromNewWallet(uri);

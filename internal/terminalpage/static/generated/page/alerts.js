@@ -1,27 +1,25 @@
 import { computePaidAmount } from "./amounts.js";
 import { getElement, setText } from "./dom.js";
 import { formatSummary } from "./list.js";
-import { isRefundOwed } from "./status.js";
+import { hasPendingRefund, isRefundOwed } from "./status.js";
+const LATE_PAYMENT_TEXT = "It was paid while the terminal showed something else. Hand over the goods if you have not, or refund the payment.";
 export class SaleAlerts {
     onSettle;
-    #coveredReferences;
+    onDismiss;
+    #previousReference;
     #selectedReference;
     #shownText = "";
-    constructor(onSettle) {
+    constructor(onSettle, onDismiss) {
         this.onSettle = onSettle;
+        this.onDismiss = onDismiss;
     }
     showAlerts(sales, selectedReference, getStatus) {
-        const paidSales = sales.filter((sale) => computePaidAmount(sale) > 0n);
-        const covered = (this.#coveredReferences ??= new Set(sales.filter((sale) => !paidSales.includes(sale)).map(({ request }) => request.reference)));
-        if (this.#selectedReference && this.#selectedReference !== selectedReference) {
-            for (const sale of paidSales)
-                covered.delete(sale.request.reference);
-            covered.add(this.#selectedReference);
-        }
+        if (this.#selectedReference && this.#selectedReference !== selectedReference)
+            this.#previousReference = this.#selectedReference;
         this.#selectedReference = selectedReference;
-        const isCovered = ({ request }) => request.reference !== selectedReference && covered.has(request.reference);
-        const alerts = paidSales.filter((sale) => isRefundOwed(sale) || isCovered(sale)).map((sale) => ({ sale, status: getStatus(sale) }));
-        const text = JSON.stringify(alerts.map(({ sale, status }) => [sale.request.reference, status]));
+        const isCovered = (sale) => sale.request.reference !== selectedReference && (sale.isPaymentUnseen || hasPendingRefund(sale) || sale.request.reference === this.#previousReference);
+        const alerts = sales.filter((sale) => computePaidAmount(sale) > 0n && (isRefundOwed(sale) || isCovered(sale))).map((sale) => ({ sale, status: getStatus(sale) }));
+        const text = JSON.stringify(alerts.map(({ sale, status }) => [sale.request.reference, sale.isPaymentUnseen, status]));
         if (text === this.#shownText)
             return;
         this.#shownText = text;
@@ -30,10 +28,14 @@ export class SaleAlerts {
     #createAlert(sale, { state, headline, detail }) {
         const alert = getElement("sale-alert").content.firstElementChild.cloneNode(true);
         const [summary, button] = [`${formatSummary(sale)}: ${headline}.`, alert.querySelector("button")];
-        alert.dataset.state = state;
-        setText(alert.querySelector("span"), state === "refund" ? `${summary} ${detail}` : `Earlier sale, ${summary}`);
-        if (state === "refund")
-            button.addEventListener("click", () => this.onSettle(sale));
+        const needsAttention = state === "refund" || hasPendingRefund(sale);
+        const isLate = !needsAttention && sale.isPaymentUnseen;
+        alert.dataset.state = isLate ? "unknown" : state;
+        setText(alert.querySelector("span"), needsAttention ? `${summary} ${detail}` : `Earlier sale, ${summary}${isLate ? ` ${LATE_PAYMENT_TEXT}` : ""}`);
+        if (isLate)
+            setText(button, "Dismiss");
+        if (isLate || state === "refund")
+            button.addEventListener("click", () => (isLate ? this.onDismiss(sale) : this.onSettle(sale)));
         else
             button.remove();
         return alert;

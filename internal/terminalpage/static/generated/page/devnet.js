@@ -49,9 +49,14 @@ export class Devnet {
         if (checkpoint)
             this.#checkpoint = { number: checkpoint.number, readAtMillis: Date.now() };
     }
+    hasRecentCheckpoint() {
+        return Math.abs(Date.now() - this.#checkpoint.readAtMillis) < MAX_CHECKPOINT_AGE_MILLIS;
+    }
     createSaleRequest(payee, amount, reference) {
-        const isRecent = Math.abs(Date.now() - this.#checkpoint.readAtMillis) < MAX_CHECKPOINT_AGE_MILLIS;
-        return { ...this.createRequest(payee, amount, reference), ...(isRecent && { lastEpoch: computeLastEpoch(this.#checkpoint.number, REQUEST_LIFETIME_SECONDS) }) };
+        return { ...this.createRequest(payee, amount, reference), ...(this.hasRecentCheckpoint() && { lastEpoch: computeLastEpoch(this.#checkpoint.number, REQUEST_LIFETIME_SECONDS) }) };
+    }
+    needsExpiryVoid({ ranged, expiresAt }) {
+        return ranged !== undefined && expiresAt > 0 && this.getTimeMillis() >= 1000 * expiresAt;
     }
     signRequest(payer, sequence, request) {
         return payer.signPayment(this.network.id, { ...request, sequence });

@@ -1,13 +1,14 @@
 import { OutcomeUnknownError, RefusedError, parseAmount } from "../src/index.js";
 export const NETWORK_ERROR_TEXT = "The network does not answer, so the test customer sent no payment. Try again.";
+export const REFUND_NETWORK_ERROR_TEXT = "The network does not answer, so no refund was sent. Try again.";
 export class MessageError extends Error {
 }
-export function parseTypedAmount(text) {
+export function parseTypedAmount(text, fieldName) {
     try {
         return parseAmount(text.trim().replace(",", ".").replace(/^\./, "0.").replace(/^(\d+)\.$/, "$1"));
     }
     catch {
-        throw new MessageError("Enter an amount above zero with at most two decimals, such as 3.50.");
+        throw new MessageError(`${fieldName}: Enter an amount above zero, with at most two decimals and no thousands separator, such as 3.50 or 1000.00.`);
     }
 }
 export function getElement(id) {

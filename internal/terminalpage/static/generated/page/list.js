@@ -1,6 +1,7 @@
 import { formatAmount } from "../src/index.js";
+import { computeTip } from "./amounts.js";
 import { getElement, setText } from "./dom.js";
-import { isRefundOwed, isUnresolved } from "./status.js";
+import { hasPendingRefund, isRefundOwed, isUnresolved } from "./status.js";
 const PAGE_LENGTH = 20;
 export class SaleList {
     onSelect;
@@ -15,24 +16,24 @@ export class SaleList {
     }
     showSales(sales, selectedReference, getStatus) {
         const list = getElement("sales");
-        const shown = sales.filter((sale, index) => index < this.#maxRowCount || isUnresolved(sale) || isRefundOwed(sale) || sale.refunds?.some(({ outcome }) => !outcome) || this.#rows.has(sale.request.reference));
+        const shown = sales.filter((sale, index) => index < this.#maxRowCount || isUnresolved(sale) || isRefundOwed(sale) || hasPendingRefund(sale) || this.#rows.has(sale.request.reference));
         shown.forEach((sale, index) => {
             const row = this.#rows.get(sale.request.reference) ?? this.#createRow(sale);
             const { state, headline } = getStatus(sale);
             row.dataset.state = state;
             row.ariaCurrent = `${sale.request.reference === selectedReference}`;
+            setText(row.querySelector(".summary"), formatSummary(sale) + (computeTip(sale) > 0n ? ` + ${formatAmount(computeTip(sale))} tip` : ""));
             setText(row.querySelector(".headline"), headline);
             if (list.children[index] !== row)
                 list.insertBefore(row, list.children[index] ?? null);
         });
         getElement("more-sales").hidden = shown.length === sales.length;
-        const unresolvedCount = sales.filter(isUnresolved).length;
+        const unresolvedCount = sales.filter((sale) => isUnresolved(sale) || hasPendingRefund(sale)).length;
         setText(getElement("unresolved-count"), unresolvedCount > 0 ? `${unresolvedCount} not confirmed yet` : "");
     }
     #createRow(sale) {
         const row = getElement("sale-row").content.firstElementChild.cloneNode(true);
         setText(row.querySelector("time"), new Date(sale.createdAtMillis).toLocaleString([], { dateStyle: "short", timeStyle: "medium" }));
-        setText(row.querySelector(".summary"), formatSummary(sale));
         row.addEventListener("click", () => this.onSelect(sale));
         this.#rows.set(sale.request.reference, row);
         return row;

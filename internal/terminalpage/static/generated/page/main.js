@@ -4,7 +4,7 @@ import { runActivity } from "./activity.js";
 import { Devnet, importKey } from "./devnet.js";
 import { describeError, getElement, setText, showStatus } from "./dom.js";
 import { Faucet } from "./faucet.js";
-import { computeRefundedAmount } from "./refunds.js";
+import { computeRefundedBounds } from "./refunds.js";
 import { describeOutcome, describeProgress } from "./status.js";
 import { Store } from "./store.js";
 import { Till } from "./till.js";
@@ -13,6 +13,11 @@ const BALANCE_INTERVAL_MILLIS = 1000;
 const BALANCE_TIMEOUT_MILLIS = 3000;
 const DOUBLE_SPEND_AMOUNT = 500n;
 async function watchNetwork(devnet, store, watcher, shopAddress) {
+    const dismissalKey = `dismissed-amount-${shopAddress}`;
+    getElement("dismiss-unmatched").addEventListener("click", () => {
+        localStorage.setItem(dismissalKey, getElement("unmatched-amount").textContent);
+        getElement("unmatched-warning").hidden = true;
+    });
     for (;; await waitMillis(BALANCE_INTERVAL_MILLIS)) {
         await runWithTimeout(BALANCE_TIMEOUT_MILLIS, undefined, (signal) => devnet.synchronizeClock(signal)).catch(() => { });
         void devnet.refreshCheckpoint(BALANCE_TIMEOUT_MILLIS);
@@ -28,19 +33,19 @@ async function watchNetwork(devnet, store, watcher, shopAddress) {
             continue;
         }
         const checkpoint = account.checkpoint?.number ?? 0;
-        const refundedAmount = computeRefundedAmount(sales, checkpoint, timeMillis);
-        if (refundedAmount === undefined) {
+        const refunded = computeRefundedBounds(sales, checkpoint, timeMillis);
+        if (!refunded) {
             watcher.balanceCheck.hasFailed = false;
             continue;
         }
-        const unverifiedAmount = computeUnverifiedAmount(account.balance + refundedAmount, sales);
-        const unmatchedAmount = computeUnmatchedAmount(unverifiedAmount, sales);
+        const unverifiedAmount = computeUnverifiedAmount(account.balance + refunded.maxAmount, sales);
+        const unmatchedAmount = computeUnmatchedAmount(computeUnverifiedAmount(account.balance + refunded.minAmount, sales), sales);
         const [previous, durationMillis] = [watcher.balanceCheck, performance.now() - startMillis];
         watcher.balanceCheck = account.pendingCheckpoint > 0
             ? { timeMillis: previous.timeMillis, durationMillis, unverifiedAmount: unverifiedAmount > previous.unverifiedAmount ? unverifiedAmount : previous.unverifiedAmount, hasFailed: false }
             : { timeMillis, durationMillis, unverifiedAmount, hasFailed: false };
-        const isSearched = unverifiedAmount > 0n && watcher.searchSales(account.balance + refundedAmount, checkpoint);
-        getElement("unmatched-warning").hidden = unmatchedAmount <= 0n || !isSearched;
+        const isSearched = unverifiedAmount > 0n && watcher.searchSales(account.balance + refunded.maxAmount, checkpoint);
+        getElement("unmatched-warning").hidden = unmatchedAmount <= 0n || !isSearched || formatAmount(unmatchedAmount) === localStorage.getItem(dismissalKey);
         if (unmatchedAmount > 0n)
             setText(getElement("unmatched-amount"), formatAmount(unmatchedAmount));
     }

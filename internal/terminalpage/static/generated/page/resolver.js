@@ -58,15 +58,16 @@ export class Resolver {
             run.notice = notice;
             this.onProgress();
         };
+        const isExpired = this.devnet.needsExpiryVoid(sale.payment);
         try {
-            const { status } = run.isCancellation
+            const { status } = run.isCancellation || isExpired
                 ? await client.cancelPayment(sale.payment, { secret: sale.secret }, { timeoutMillis, signal })
                 : await client.submitPayment(sale.payment, sale.request, { timeoutMillis, signal, onNotice });
             return { outcome: status };
         }
         catch (error) {
             if (error instanceof RefusedError)
-                return { outcome: "refused", cause: error instanceof DeclinedError ? error.code : error.reason };
+                return { outcome: "refused", cause: isExpired ? "expired" : error instanceof DeclinedError ? error.code : error.reason };
             if (!(error instanceof OutcomeUnknownError))
                 console.error(error);
             return undefined;

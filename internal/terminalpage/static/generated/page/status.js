@@ -1,5 +1,6 @@
 import { formatAmount } from "../src/index.js";
-import { addRefunds, computePaidAmount, computeTip, countFinalPayments, listOtherAmounts, listPaidPayments } from "./amounts.js";
+import { addRefunds, computePaidAmount, computeTip, countFinalPayments } from "./amounts.js";
+import { isUnderpaid, listDebts } from "./debts.js";
 const MAX_CHECK_AGE_MILLIS = 10_000;
 const CAUSE_TEXTS = {
     insufficient_funds: "The customer has insufficient funds.",
@@ -19,17 +20,14 @@ export function isPayable(sale, nowMillis) {
 export function isUnresolved(sale) {
     return sale.payment !== undefined && !sale.outcome;
 }
-const computeFinalRefunds = (sale) => addRefunds(sale, ({ outcome }) => outcome === "final");
-function hasRefundedExcess(sale) {
-    const { request, isCancelled } = sale;
-    const largestAmount = listPaidPayments(sale).reduce((largest, { amount }) => (amount > largest ? amount : largest), 0n);
-    const keptAmount = isCancelled ? 0n : request.minAmount === undefined ? request.amount : largestAmount;
-    return computeFinalRefunds(sale) > 0n && computePaidAmount(sale) - computeFinalRefunds(sale) <= keptAmount;
+export function hasPendingRefund({ refunds = [] }) {
+    return refunds.some(({ outcome }) => !outcome);
 }
 export function isRefundOwed(sale) {
-    if (hasRefundedExcess(sale))
-        return false;
-    return countFinalPayments(sale) > (sale.settledCount ?? (sale.isCancelled ? 0 : 1)) || listOtherAmounts(sale).length > (sale.settledOtherCount ?? 0);
+    return listDebts(sale).length > 0;
+}
+export function abbreviateAddress(address) {
+    return `…${address.slice(-6)}`;
 }
 function describeCause(cause = "") {
     return Object.hasOwn(CAUSE_TEXTS, cause) ? `${CAUSE_TEXTS[cause]} ` : "";
@@ -98,16 +96,26 @@ function describeRequest(sale, check, nowMillis) {
     const remark = nowMillis < expiryMillis ? "A customer who has its code can still pay until it expires" : "One that a wallet sent in time can still arrive";
     return { state: "closed", headline: sale.isCancelled ? "Withdrawn" : "Request expired", detail: `The balance shows no payment for it so far. ${remark}, and Sales then shows that.` };
 }
+function describeDebts(sale) {
+    return listDebts(sale).map(({ payer, amount, refusedAmount }) => {
+        const [name, owedAmount] = [payer ? `Wallet ${abbreviateAddress(payer)}` : "A customer", isUnderpaid(sale) ? refusedAmount : amount];
+        return owedAmount > 0n ? ` ${name} is owed ${formatAmount(owedAmount)}.` : ` ${name} has paid less than the price, and the shop holds ${formatAmount(amount)} of that.`;
+    }).join("");
+}
 function describeRefunds(sale, paid) {
-    const [pendingAmount, refundedAmount, latest] = [addRefunds(sale, ({ outcome }) => !outcome), computeFinalRefunds(sale), sale.refunds?.at(-1)];
-    if (pendingAmount > 0n)
-        return { state: "pending", headline: `Refunding ${formatAmount(pendingAmount)}`, detail: "Not confirmed yet. Do not refund it in another way. The result appears by itself." };
-    const refusalText = latest?.outcome === "refused" ? ` The refund of ${formatAmount(latest.payment.amount)} was refused, and the customer has not received it.` : "";
+    const [pendingAmount, refundedAmount] = [addRefunds(sale, ({ outcome }) => !outcome), addRefunds(sale, ({ outcome }) => outcome === "final")];
+    const [refusedAmount, debtText] = [listDebts(sale).reduce((sum, debt) => sum + debt.refusedAmount, 0n), describeDebts(sale)];
+    const remark = debtText + (isUnresolved(sale) ? " A further payment is not confirmed yet, and may be charged as well." : "");
+    if (pendingAmount > 0n) {
+        return { state: "pending", headline: `Refunding ${formatAmount(pendingAmount)}`, detail: `Not confirmed yet. Do not refund it in another way. The result appears by itself.${debtText && ` Until then:${debtText}`}` };
+    }
+    if (refusedAmount > 0n) {
+        return { state: "refund", headline: `Refund of ${formatAmount(refusedAmount)} refused`, detail: `Verified: the customer has not received it, and never will. Refund it again, or in another way.${remark}` };
+    }
     if (refundedAmount === 0n)
-        return { ...paid, detail: paid.detail + refusalText };
+        return { ...paid, state: debtText ? "refund" : paid.state, detail: paid.detail + debtText };
     const headline = `Refunded ${formatAmount(refundedAmount)} of ${formatAmount(computePaidAmount(sale))}`;
-    const remark = (isRefundOwed(sale) ? " A further refund is owed." : "") + (isUnresolved(sale) ? " A further payment is not confirmed yet, and may be charged as well." : "");
-    return { state: isRefundOwed(sale) ? "refund" : "closed", headline, detail: `Verified. The customer has received the refund.${refusalText}${remark}` };
+    return { state: debtText ? "refund" : "closed", headline, detail: `Verified.${debtText ? "" : " The customer has received the refund."}${remark}` };
 }
 export function describeSale(sale, progress, check, nowMillis) {
     if (sale.otherAmounts)

@@ -1,4 +1,4 @@
-import { getPaymentKey } from "./amounts.js";
+import { computePaidAmount, getPaymentKey } from "./amounts.js";
 import { createSeed } from "./seed.js";
 const DATABASE_VERSION = 1;
 function awaitRequest(request) {
@@ -33,30 +33,28 @@ export class Store {
         await this.#updateRecord("sales", sale.request.reference, () => sale);
         this.#announceChange();
     }
-    async updateSale(reference, getChange) {
-        const updated = await this.#updateRecord("sales", reference, (sale) => (sale.outcome ? sale : { ...sale, ...getChange(sale) }));
-        this.#announceChange();
-        return updated;
-    }
-    async addWalletCoin(payment, getCoin) {
-        await this.#updateRecord("sales", payment.reference, (sale) => {
-            const coin = getCoin(sale);
-            return coin ? { ...addWalletPayment(sale, payment), walletCoins: [...new Set([...(sale.walletCoins ?? []), coin])] } : sale;
+    async changeSale(reference, getChange) {
+        const updated = await this.#updateRecord("sales", reference, (sale) => {
+            const changed = { ...sale, ...getChange(sale) };
+            return computePaidAmount(sale) === 0n && computePaidAmount(changed) > 0n ? { ...changed, isPaymentUnseen: true } : changed;
         });
         this.#announceChange();
-    }
-    async addOtherAmount(payment, paymentId) {
-        await this.#updateRecord("sales", payment.reference, (sale) => ({ ...addWalletPayment(sale, payment), otherAmounts: { ...sale.otherAmounts, [paymentId]: payment.amount } }));
-        this.#announceChange();
-    }
-    async updateRefunds(reference, getRefunds) {
-        const updated = await this.#updateRecord("sales", reference, (sale) => ({ ...sale, refunds: getRefunds(sale) }));
-        this.#announceChange();
         return updated;
     }
-    async settleSale(reference, settledCount, settledOtherCount) {
-        await this.#updateRecord("sales", reference, (sale) => ({ ...sale, settledCount, settledOtherCount }));
-        this.#announceChange();
+    updateSale(reference, getChange) {
+        return this.changeSale(reference, (sale) => (sale.outcome ? {} : getChange(sale)));
+    }
+    async addWalletCoin(payment, getCoin) {
+        await this.changeSale(payment.reference, (sale) => {
+            const coin = getCoin(sale);
+            return coin ? { ...addWalletPayment(sale, payment), walletCoins: [...new Set([...(sale.walletCoins ?? []), coin])] } : {};
+        });
+    }
+    async addOtherAmount(payment, paymentId) {
+        await this.changeSale(payment.reference, (sale) => ({ ...addWalletPayment(sale, payment), otherAmounts: { ...sale.otherAmounts, [paymentId]: payment.amount } }));
+    }
+    updateRefunds(reference, getRefunds) {
+        return this.changeSale(reference, (sale) => ({ refunds: getRefunds(sale) }));
     }
     getSeed(name) {
         return this.#updateRecord("seeds", name, (seed) => seed ?? createSeed());

@@ -1,13 +1,15 @@
 import { SaleMismatchError, createSecret, deriveReference, formatAmount, formatRequest, parsePayment } from "../src/index.js";
 import { checkSale, hasValidSignature } from "../src/payment.js";
 import { SaleAlerts } from "./alerts.js";
-import { computePaidAmount, countFinalPayments, listOtherAmounts } from "./amounts.js";
-import { MessageError, NETWORK_ERROR_TEXT, describeError, getElement, parseTypedAmount, setText, showStatus } from "./dom.js";
+import { computePaidAmount } from "./amounts.js";
+import { settleDebts } from "./debts.js";
+import { MessageError, NETWORK_ERROR_TEXT, REFUND_NETWORK_ERROR_TEXT, describeError, getElement, parseTypedAmount, setText, showStatus } from "./dom.js";
 import { SaleList, formatSummary } from "./list.js";
 import { Refunds } from "./refunds.js";
 import { Resolver } from "./resolver.js";
 import { describeSale, isPayable, isUnresolved } from "./status.js";
 const RENDER_INTERVAL_MILLIS = 500;
+const SELECTION_KEY = "selected-reference";
 const DRAFT_STATUS = { state: "idle", headline: "No request yet", detail: "Press New sale to show its code." };
 const PREPARING_STATUS = { state: "pending", headline: "Preparing a test customer", detail: "" };
 function parsePastedPayment(text, sale) {
@@ -33,7 +35,8 @@ export class Till {
     #resolver;
     #refunds;
     #list;
-    #alerts = new SaleAlerts((sale) => void this.#runAction(() => this.store.settleSale(sale.request.reference, countFinalPayments(sale), listOtherAmounts(sale).length)));
+    #alerts = new SaleAlerts((shown) => void this.#runAction(() => this.store.changeSale(shown.request.reference, (current) => ({ ...settleDebts(current, shown), isPaymentUnseen: false }))), (shown) => void this.#runAction(() => this.#markPaymentSeen(shown)));
+    #seenReferences = new Set();
     #sales = [];
     #selectedReference;
     #formVersion = 0;
@@ -50,24 +53,31 @@ export class Till {
         this.shop = shop;
         this.#refunds = new Refunds(devnet, store, shop);
         this.#resolver = new Resolver(devnet, store, () => this.#renderTill());
-        this.#list = new SaleList((sale) => this.#showSale(sale), () => this.#renderTill());
+        this.#list = new SaleList((sale) => {
+            this.#showSale(sale);
+            this.#focusStatus();
+            this.#scrollToSale();
+        }, () => this.#renderTill());
     }
     async startTill() {
         this.store.onChange = () => void this.#loadSales();
         await this.#loadSales();
-        const [newest] = this.#sales;
-        if (newest)
-            this.#showSale(newest);
+        const initial = this.#sales.find(({ request }) => request.reference === sessionStorage.getItem(SELECTION_KEY)) ?? this.#sales[0];
+        if (initial)
+            this.#showSale(initial);
         else
             await this.#runAction(() => this.#createSale());
         getElement("sale-form").addEventListener("input", () => this.#selectSale(undefined));
-        for (const input of [this.#itemInput, this.#amountInput]) {
-            input.addEventListener("keydown", (event) => {
-                const shown = this.#getSelectedSale();
-                if (event.key === "Enter" && shown && (event.repeat || computePaidAmount(shown) === 0n))
-                    event.preventDefault();
-            });
-        }
+        document.addEventListener("keydown", (event) => {
+            if (event.key !== "Enter")
+                return;
+            const [shown, target] = [this.#getSelectedSale(), event.target];
+            const isBlocked = shown !== undefined && (event.repeat || computePaidAmount(shown) === 0n);
+            if (isBlocked && target.matches("#sale-form input"))
+                event.preventDefault();
+            if (shown && !isBlocked && target.matches("body, #sale-status"))
+                getElement("sale-form").requestSubmit();
+        });
         getElement("new-sale").addEventListener("click", (event) => {
             if (event.detail > 1 && this.#selectedReference)
                 event.preventDefault();
@@ -84,6 +94,7 @@ export class Till {
         getElement("submit-signed").addEventListener("click", () => this.#runAction(() => this.#payWithPastedText()));
         getElement("cancel").addEventListener("click", () => this.#runAction(() => this.#cancelSale()));
         getElement("sale-controls").disabled = false;
+        this.#scrollToSale();
         setInterval(() => this.#renderTill(), RENDER_INTERVAL_MILLIS);
     }
     async #loadSales() {
@@ -97,6 +108,8 @@ export class Till {
     }
     #selectSale(reference) {
         this.#selectedReference = reference;
+        if (reference)
+            sessionStorage.setItem(SELECTION_KEY, reference);
         this.#formVersion++;
         this.#errorText = "";
         this.#renderTill();
@@ -106,10 +119,22 @@ export class Till {
         this.#tipCheckbox.checked = sale.request.minAmount !== undefined;
         this.#selectSale(sale.request.reference);
     }
+    #focusStatus() {
+        getElement("sale-status").focus({ preventScroll: true });
+    }
+    #scrollToSale() {
+        for (const id of ["sale-status", "qr"])
+            getElement(id).scrollIntoView({ block: "nearest" });
+    }
+    #markPaymentSeen({ request }) {
+        return this.store.changeSale(request.reference, () => ({ isPaymentUnseen: false }));
+    }
     async #runAction(action) {
         if (this.#isBusy)
             return;
         [this.#isBusy, this.#errorText] = [true, ""];
+        if (document.activeElement instanceof HTMLButtonElement)
+            this.#focusStatus();
         this.#renderTill();
         try {
             await action();
@@ -120,11 +145,14 @@ export class Till {
         }
         [this.#isBusy, this.#preparedReference] = [false, undefined];
         this.#renderTill();
-        getElement(this.#errorText ? "sale-error" : "sale-status").scrollIntoView({ block: "nearest" });
+        if (this.#errorText)
+            getElement("sale-error").scrollIntoView({ block: "nearest" });
+        else
+            this.#scrollToSale();
     }
     async #createSale() {
         this.#selectSale(undefined);
-        const [item, amount, formVersion, secret] = [this.#itemInput.value.trim(), parseTypedAmount(this.#amountInput.value), this.#formVersion, createSecret()];
+        const [item, amount, formVersion, secret] = [this.#itemInput.value.trim(), parseTypedAmount(this.#amountInput.value, "Amount"), this.#formVersion, createSecret()];
         const tipFields = this.#tipCheckbox.checked && { minAmount: amount };
         const request = { ...this.devnet.createSaleRequest(this.shop.address, amount, await deriveReference(secret)), ...tipFields };
         const sale = { item, request, secret, createdAtMillis: this.devnet.getTimeMillis() };
@@ -137,7 +165,7 @@ export class Till {
     async #payWithTestCustomer() {
         const { request } = this.#getSelectedSale() ?? (await this.#createSale());
         const tipText = request.minAmount === undefined ? "" : getElement("tip").value;
-        const amount = request.amount + (/^[\s0.,]*$/.test(tipText) ? 0n : parseTypedAmount(tipText));
+        const amount = request.amount + (/^[\s0.,]*$/.test(tipText) ? 0n : parseTypedAmount(tipText, "Tip"));
         this.#preparedReference = request.reference;
         this.#renderTill();
         const customer = await this.faucet.createCustomer(amount);
@@ -166,6 +194,8 @@ export class Till {
         const { balanceCheck } = this.watcher;
         if (this.#wasOffline && !balanceCheck.hasFailed && this.#errorText === NETWORK_ERROR_TEXT)
             this.#errorText = "";
+        if (this.#errorText === REFUND_NETWORK_ERROR_TEXT && this.devnet.hasRecentCheckpoint())
+            this.#errorText = "";
         this.#wasOffline = balanceCheck.hasFailed;
         const getStatus = (shown) => describeSale(shown, this.#resolver.getProgress(shown), this.watcher.getBalanceCheck(shown), nowMillis);
         const isPreparing = isOpen && this.#preparedReference === sale.request.reference;
@@ -185,10 +215,14 @@ export class Till {
         for (const [id, isEnabled] of [["new-sale", true], ["pay", !sale || isOpen], ["submit-signed", isOpen], ["cancel", isCancellable]]) {
             getElement(id).disabled = this.#isBusy || !isEnabled;
         }
-        getElement("tip-label").hidden = !isOpen || sale.request.minAmount === undefined;
+        getElement("tip-label").hidden = sale ? !isOpen || sale.request.minAmount === undefined : !this.#tipCheckbox.checked;
         getElement("refund").disabled = this.#isBusy;
         this.#refunds.showForm(sale);
         this.#list.showSales(this.#sales, this.#selectedReference, getStatus);
         this.#alerts.showAlerts(this.#sales, this.#selectedReference, getStatus);
+        if (sale?.isPaymentUnseen && !document.hidden && !this.#seenReferences.has(sale.request.reference)) {
+            this.#seenReferences.add(sale.request.reference);
+            this.#markPaymentSeen(sale).catch(console.error);
+        }
     }
 }

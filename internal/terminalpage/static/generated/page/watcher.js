@@ -3,6 +3,7 @@ import { NoPaymentError, encodePayment } from "../src/index.js";
 import { computePaidAmount } from "./amounts.js";
 import { isUnresolved } from "./status.js";
 const FANOUT = 2;
+const WATCH_LOCKS = [{ name: "watch", fanout: FANOUT }, { name: "second-watch", fanout: 1 }];
 const WATCH_SLICE_MILLIS = 10_000;
 const SEARCH_TIMEOUT_MILLIS = 400;
 const SEARCH_ROUND_TRIPS = 4;
@@ -50,8 +51,15 @@ export class Watcher {
     }
     async #runWatch({ request }, signal) {
         while (!signal.aborted) {
-            const watchSlice = () => this.#storePayments(request, WATCH_SLICE_MILLIS, signal);
-            await navigator.locks.request("watch", { signal }, () => Promise.all([watchSlice(), waitMillis(WATCH_SLICE_MILLIS, signal)])).catch(ignoreNoPayment);
+            const watchSlice = (fanout) => Promise.all([this.#storePayments(request, WATCH_SLICE_MILLIS, signal, fanout), waitMillis(WATCH_SLICE_MILLIS, signal)]);
+            const granted = new AbortController();
+            const options = { signal: AbortSignal.any([signal, granted.signal]) };
+            await Promise.all(WATCH_LOCKS.map(({ name, fanout }) => navigator.locks.request(name, options, () => {
+                if (granted.signal.aborted)
+                    return undefined;
+                granted.abort();
+                return watchSlice(fanout);
+            }).catch(ignoreNoPayment)));
         }
     }
     searchSales(balance, checkpoint) {
@@ -83,10 +91,10 @@ export class Watcher {
                 await this.#storePayments(request, timeoutMillis);
         }
     }
-    async #storePayments(request, timeoutMillis, signal) {
+    async #storePayments(request, timeoutMillis, signal, fanout = FANOUT) {
         const onUnmatched = ({ payment, paymentId }) => void this.store.addOtherAmount(payment, paymentId).catch(console.error);
         const onPayment = (received) => void this.#storePayment(received).catch(console.error);
-        await this.client.watchPayments(request, onPayment, { timeoutMillis, signal, fanout: FANOUT, onUnmatched }).catch(ignoreNoPayment);
+        await this.client.watchPayments(request, onPayment, { timeoutMillis, signal, fanout, onUnmatched }).catch(ignoreNoPayment);
     }
     async #storePayment({ payment, paymentId }) {
         await this.store.addWalletCoin(payment, (sale) => {
