@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"flag"
 	"os"
@@ -70,7 +71,7 @@ func runVoltra(t *testing.T, arguments ...string) commandResult {
 // startDevnet returns a voting devnet that stops with the test. A failed test prints the validators' logs.
 func startDevnet(t testing.TB, options devnet.Options) *devnet.Devnet {
 	t.Helper()
-	options.Directory = t.TempDir()
+	options.Directory = cmp.Or(options.Directory, t.TempDir())
 	network, err := devnet.Start(newTestContext(t), options)
 	if err != nil {
 		t.Fatal(err)

@@ -183,13 +183,12 @@ func (d *Devnet) KillValidators(indexes ...int) {
 	}
 }
 
-// Stop stops all validators and unlocks the directory. It sends SIGTERM, and SIGKILL after
-// stopTimeout. It returns an error if a running validator did not exit cleanly.
-func (d *Devnet) Stop() error {
+// StopValidators sends SIGTERM, and SIGKILL after stopTimeout. It returns an error if a running validator did not exit cleanly.
+func (d *Devnet) StopValidators(indexes ...int) error {
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
 	var failures []error
-	for _, stopped := range d.releaseProcesses(listIndexes(len(d.processes)), syscall.SIGTERM, syscall.SIGCONT) {
+	for _, stopped := range d.releaseProcesses(indexes, syscall.SIGTERM, syscall.SIGCONT) {
 		stopped.WaitForExit(ctx)
 		// A process that has not installed its signal handler yet ends by the signal itself.
 		state := stopped.command.ProcessState
@@ -197,9 +196,15 @@ func (d *Devnet) Stop() error {
 			failures = append(failures, fmt.Errorf("validator did not stop cleanly: %s", stopped.DescribeExit()))
 		}
 	}
+	return errors.Join(failures...)
+}
+
+// Stop stops all validators like StopValidators, and unlocks the directory.
+func (d *Devnet) Stop() error {
+	err := d.StopValidators(listIndexes(len(d.processes))...)
 	d.Ports.Release()
 	_ = d.lock.Close() // The lock file has no content to lose.
-	return errors.Join(failures...)
+	return err
 }
 
 // WaitUntilVoting waits until the given validators, or if none is given all of the genesis that still have a seat, vote and answer
