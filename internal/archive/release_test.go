@@ -15,6 +15,7 @@ import (
 
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/internal/storage/storagetest"
 	"voltra.dev/voltra/internal/trust"
@@ -78,4 +79,32 @@ func TestReleasedArchiveServesStatementsAndRestoresADirectory(t *testing.T) {
 	require.NoError(t, archive.RestoreDirectory(t.Context(), chain.GetOptions(files)))
 	root := payment.Hash(recoverDirectory(t, chain, files).State.GetHeader().ComputeRoot())
 	require.Equal(t, "6eee93d23256be57839417133e61b6436ad0d653fa5b7fbf6edede6663dc26ce", root.String())
+}
+
+// dce93572 wrote the archive and testdata/data-directory-version-7.tar.gz, whose test in internal/storage describes the checkpoints.
+// The expected root is the answer of another validator of that release.
+func TestArchiveOfVersion3ServesStatementsAndRestoresAcrossAChange(t *testing.T) {
+	directory := extractFiles(t, "testdata/archive-version-3.zip")
+	network, err := genesis.Load(filepath.Join(directory, "genesis.json"))
+	require.NoError(t, err)
+	chain, files := &storagetest.Chain{Genesis: network, Membership: membership.NewHistory(network), Accounts: ledger.NewTestWalletAccounts(16)}, vfs.NewMem()
+	archive := openArchive(t, chain, vfs.Default, filepath.Join(directory, "archive"))
+	archive.archiveThrough(t, 0)
+	lastNumber := archive.GetHealth().LastCheckpoint
+	require.EqualValues(t, 37, lastNumber)
+	require.EqualValues(t, 1, chain.Membership.GetLatest().Number)
+
+	verifier, _, err := trust.NewChain(network).ApplyUpdate(new(trust.Publisher).BuildUpdate(chain.Membership, 0))
+	require.NoError(t, err)
+	// The customer has two sales, their refunds and a deposit. The shop also has a capture, and a payment from the replaced key of wallet 2.
+	for wallet, expectedBalance := range []uint64{genesis.TestWalletBalance - 500 - 2000, genesis.TestWalletBalance + 500 + 200 + 7, genesis.TestWalletBalance - 2 - 7} {
+		address := payment.NewKey(genesis.DeriveTestWalletSeed(uint64(wallet))).GetAddress()
+		summary, err := statement.Export(t.Context(), verifier, archive, address, newRange(1, lastNumber-1), io.Discard)
+		require.NoError(t, err)
+		require.Equal(t, expectedBalance, summary.Closing.Balance)
+	}
+
+	require.NoError(t, archive.RestoreDirectory(t.Context(), chain.GetOptions(files)))
+	root := payment.Hash(recoverDirectory(t, chain, files).State.GetHeader().ComputeRoot())
+	require.Equal(t, "1f785aa55d575a26fef178225763e3a05efed05f4f683bb910610852e5940068", root.String())
 }

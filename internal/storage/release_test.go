@@ -22,6 +22,7 @@ import (
 	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/storage"
+	"voltra.dev/voltra/internal/storage/changefile"
 	"voltra.dev/voltra/internal/storage/storagetest"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -87,25 +88,25 @@ func TestReleasedDirectoryReplaysToTheSameRoot(t *testing.T) {
 // A release whose voids have no witness wrote the directory. Its log holds a cancellation and an unfunded payment's void. It was killed just
 // after a cancellation in epoch 6 and a final payment in epoch 7. The expected root is the answer of another validator of that release.
 func TestDirectoryOfVersion2KeepsItsVoidsAndIsMigrated(t *testing.T) {
-	_, _, header := checkMigration(t, "../../testdata/data-directory-version-2.tar.gz", []uint32{1, 2},
+	_, _, state := checkMigration(t, "../../testdata/data-directory-version-2.tar.gz", []uint32{1, 2},
 		map[uint32]ledger.Account{0: {Balance: genesis.TestWalletBalance - 500, NextSequence: 2}, 3: {Balance: genesis.TestWalletBalance, NextSequence: 1}})
-	require.Equal(t, "49fb2c422abaa6aefd143be446575d5aee90b60cd887d2e3210215ad421e6dac", payment.Hash(header.ComputeRoot()).String())
+	require.Equal(t, "49fb2c422abaa6aefd143be446575d5aee90b60cd887d2e3210215ad421e6dac", payment.Hash(state.GetHeader().ComputeRoot()).String())
 }
 
 // A release with data directory 3 wrote the directory. Its log holds a shop's cancellation and an unfunded payment's void. It was killed just
 // after a payer's cancellation in epoch 11 and a final payment in epoch 12. The expected root is the answer of another validator of that release.
 func TestDirectoryOfVersion3KeepsItsVoidsAndIsMigrated(t *testing.T) {
-	_, _, header := checkMigration(t, "../../testdata/data-directory-version-3.tar.gz", []uint32{1, 2},
+	_, _, state := checkMigration(t, "../../testdata/data-directory-version-3.tar.gz", []uint32{1, 2},
 		map[uint32]ledger.Account{0: {Balance: genesis.TestWalletBalance - 500, NextSequence: 2}, 3: {Balance: genesis.TestWalletBalance + 500, NextSequence: 1}})
-	require.Equal(t, "8f425215501fe5c63f37f99320c182f9c059b2b5d26b8957c0aeb73e370deed4", payment.Hash(header.ComputeRoot()).String())
+	require.Equal(t, "8f425215501fe5c63f37f99320c182f9c059b2b5d26b8957c0aeb73e370deed4", payment.Hash(state.GetHeader().ComputeRoot()).String())
 }
 
 // A release without ranged payments wrote the directory and the receipt. Its log holds a void that publishes its secret,
 // and it was killed just after another one in epoch 11. The expected root is the answer of another validator of that release.
 func TestDirectoryOfVersion6KeepsItsSecretVoidsAndReceipts(t *testing.T) {
-	network, store, header := checkMigration(t, "../../testdata/data-directory-version-6.tar.gz", []uint32{1},
+	network, store, state := checkMigration(t, "../../testdata/data-directory-version-6.tar.gz", []uint32{1},
 		map[uint32]ledger.Account{2: {Balance: genesis.TestWalletBalance, NextSequence: 1}})
-	require.Equal(t, "7243d48a4c7eaec5ba98edb33d3c84fa3c759d405041ca8b6ce54fb75ae50eba", payment.Hash(header.PreviousRoot).String())
+	require.Equal(t, "7243d48a4c7eaec5ba98edb33d3c84fa3c759d405041ca8b6ce54fb75ae50eba", payment.Hash(state.GetHeader().PreviousRoot).String())
 	encoded, err := os.ReadFile("../../testdata/receipt-header-version-1.json")
 	require.NoError(t, err)
 	var stored struct {
@@ -122,8 +123,23 @@ func TestDirectoryOfVersion6KeepsItsSecretVoidsAndReceipts(t *testing.T) {
 	require.EqualValues(t, stored.Receipt.LeafIndex, index)
 }
 
+// dce93572 wrote the directory. Its checkpoints hold ranged payments, a reserve with a capture, two key records of wallet 2, the removal of a
+// seat, and a council's motion during its notice. It was killed just after a ranged payment of wallet 3 in epoch 39.
+// The expected root is the answer of another validator of that release.
+func TestDirectoryOfVersion7KeepsItsGovernanceAndIsMigrated(t *testing.T) {
+	_, _, state := checkMigration(t, "../../testdata/data-directory-version-7.tar.gz", nil, map[uint32]ledger.Account{
+		2: {Balance: genesis.TestWalletBalance - 2 - 7, NextSequence: 3}, 3: {Balance: genesis.TestWalletBalance - 500, NextSequence: 1},
+	})
+	require.Equal(t, "1f785aa55d575a26fef178225763e3a05efed05f4f683bb910610852e5940068", payment.Hash(state.GetHeader().ComputeRoot()).String())
+	stored := state.GetGovernance()
+	require.Equal(t, wire.Version9, stored.Current.ProtocolVersion)
+	require.Len(t, stored.Seats, 5)
+	require.Len(t, stored.Motions, 1)
+	require.EqualValues(t, 302428, stored.Motions[0].EffectiveAt)
+}
+
 // checkMigration opens a released directory. Its checkpoints hold a void of each of voidedPayers, and its write-ahead log leads to expectedAccounts.
-func checkMigration(t *testing.T, path string, voidedPayers []uint32, expectedAccounts map[uint32]ledger.Account) (*genesis.Genesis, *storage.Store, *ledger.Header) {
+func checkMigration(t *testing.T, path string, voidedPayers []uint32, expectedAccounts map[uint32]ledger.Account) (*genesis.Genesis, *storage.Store, *ledger.State) {
 	directory := extractFiles(t, path)
 	encoded, err := os.ReadFile(filepath.Join(directory, "genesis.json"))
 	require.NoError(t, err)
@@ -133,14 +149,16 @@ func checkMigration(t *testing.T, path string, voidedPayers []uint32, expectedAc
 	require.NoError(t, err)
 	_, err = storage.VouchForDirectory(filepath.Join(directory, "data"), storage.VouchRequest{OriginalChecksum: checksum})
 	require.NoError(t, err, "the extracted files are a copy")
-	store, recovery := storagetest.OpenStore(t, storage.Options{Directory: filepath.Join(directory, "data"), Genesis: network, Accounts: ledger.NewTestWalletAccounts(16)})
+	history := membership.NewHistory(network)
+	require.NoError(t, changefile.ExtendHistory(history, filepath.Join(directory, "data"), func(*membership.Change) error { return nil }))
+	store, recovery := storagetest.OpenStore(t, storage.Options{Directory: filepath.Join(directory, "data"), Genesis: network, Membership: history, Accounts: ledger.NewTestWalletAccounts(16)})
 	require.False(t, recovery.IsStale)
 	for _, voidedPayer := range voidedPayers {
 		require.Equal(t, ledger.Account{Balance: genesis.TestWalletBalance, NextSequence: 1}, recovery.State.GetAccount(voidedPayer))
 	}
 
 	restored, err := replica.New(time.Unix(1, 0), replica.Config{
-		Genesis: network, Membership: membership.NewHistory(network), Keyring: keyringtest.PlainKeyring(0), Ledger: recovery.State, Store: store, Timing: replica.GetDefaultTiming(network.Parameters.SampleSize),
+		Genesis: network, Membership: history, Keyring: keyringtest.PlainKeyring(0), Ledger: recovery.State, Store: store, Timing: replica.GetDefaultTiming(network.Parameters.SampleSize),
 		MaxMessageBytes: 1400, Certificate: recovery.Certificate, Records: recovery.Records,
 	})
 	require.NoError(t, err)
@@ -153,5 +171,5 @@ func checkMigration(t *testing.T, path string, voidedPayers []uint32, expectedAc
 	migrated, err := os.ReadFile(filepath.Join(directory, "data", "metadata"))
 	require.NoError(t, err)
 	require.Equal(t, "VLTRDIR\x08", string(migrated[:8]))
-	return network, store, recovery.State.GetHeader()
+	return network, store, recovery.State
 }
