@@ -22,6 +22,7 @@ func TestOneSeatCannotBlockAnAdmission(t *testing.T) {
 	c.applyOperations(operators.SignOperation(c.State, 4, governance.KindReplaceKeys, replacement.AppendTo(nil)))
 
 	c.applyOperations(operations[1:3]...)
-	_, err := c.ApplyOperation(c.number+1, 0, operations[3])
+	admitted, err := c.ApplyOperation(c.number+1, 0, operations[3])
 	require.NoError(t, err, "the approval that completes the quorum")
+	require.Len(t, admitted.Candidates, 2, "the replacement and the newcomer")
 }
