@@ -29,3 +29,5 @@ A secret without the prefix keeps the flaw (open). Once it is public, no fix is 
 Released clients publish it. A new client could avoid that only with a zero-knowledge proof of a SHA-256 preimage, which was not built; a new secret has the same effect.
 
 **Cost.** Earlier commands and SDKs cannot cancel with a new secret.
+
+**Successors.** `TestOnlyAStoredVoidCanHoldItsSecret` replaces `TestSecretOfAnEarlierReleaseKeepsItsReference`. Such a secret now cancels nothing, and its reference must stay valid only in a stored void.

@@ -15,3 +15,5 @@ The timer stays for streams after a `GOAWAY` or beyond the announced limit.
 **Cost.** The filter repeats the server's checks of the pseudo-headers. A seeded test compares the two.
 
 **Tests.** `TestMalformedRequestsDoNotStallTheirConnection`, `TestMalformedRequestsAreThoseThatTheServerResets`, `TestRequestsWithoutAHandlerLeaveTheBacklog`.
+
+**Successors.** `TestMalformedRequestsAreThoseThatNetHTTPResets` and `TestInvalidHeadersLeaveNoOpenRequest` replace `TestMalformedRequestsAreThoseThatTheServerResets` and `TestRequestsWithoutAHandlerLeaveTheBacklog`. The filter before net/http's server is [deleted](../http2-server.md#changed-tests).

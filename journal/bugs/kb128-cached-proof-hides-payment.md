@@ -11,3 +11,5 @@
 **Cost.** That round trip, and one further request in some waits. [KB181](kb181-second-gateway-hides-payment.md) sends it earlier.
 
 **Tests.** `TestWaitProvesASecondPaymentWhoseAttestationsAreSlow`, and "a wait proves a second payment that the collecting gateway omits" in `wait.test.js`.
+
+**Successors.** `TestNoGatewayHidesAPaymentFromAWatch` replaces `TestWaitProvesASecondPaymentWhoseAttestationsAreSlow`. A wait now [returns at the first verified payment](../sale-results.md#replaced-tests), and only a watch promises the others.

@@ -9,3 +9,5 @@
 **Cost.** A reopened wallet also makes the queries of KB9 for 10 minutes after its own cancellations: one round trip per purchase, or 1 s if only one of two gateways answers and the other is silent.
 
 **Tests.** `TestRestoredWalletFileFindsOldPaymentsNewestFirst`, `TestRestoredWalletFileFindsAPaymentAfterAnOfflineSign`.
+
+**Successors.** `TestNewFilePaysNoOldRequestAgainNewestFirst` and `TestRestoredFileSignsNoExactPaymentBeforeTheAccountProof` replace `TestRestoredWalletFileFindsOldPaymentsNewestFirst` and `TestRestoredWalletFileFindsAPaymentAfterAnOfflineSign`. The search for another file's payments is [deleted](../wallet-state-machine.md#replaced-tests).

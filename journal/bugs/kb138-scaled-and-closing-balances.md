@@ -7,3 +7,5 @@
 **Fix.** Both are errors with their line.
 
 **Tests.** `TestAmbiguousBalancesAreRejectedWithTheirLine`.
+
+**Successors.** `TestAnyUninterpretedTextIsAnAmbiguity` and `TestGenesisCreateRequiresTotalsForAnAmbiguousFile` replace `TestAmbiguousBalancesAreRejectedWithTheirLine`. [Any uninterpreted text](kb277-uninterpreted-columns.md) now needs the expected totals, and the word lists are deleted.

@@ -11,3 +11,5 @@ The second limit applies to them since [KB123](kb123-dispatch-backlog-leak.md).
 **Cost.** A proxy loses a connection if about 40 of them at once are in the middle of 64 KiB of HTTP/1.1 headers, or 250 over HTTP/2.
 
 **Tests.** `TestIncompleteHeadersOfATrustedProxyHaveBoundedMemory`, `TestConnectionIsNotDecodedFarAheadOfItsHandlers`.
+
+**Successors.** `TestOneClientHoldsBoundedMemory` and `TestBurstBeyondTheMemoryForRequestsClosesAConnectionThatIsNotRead` replace `TestConnectionIsNotDecodedFarAheadOfItsHandlers`. The filter before net/http's server is [deleted](../http2-server.md#changed-tests).

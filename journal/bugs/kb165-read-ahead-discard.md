@@ -9,3 +9,5 @@
 **Fix.** It discards from the buffer. That costs nothing.
 
 **Test.** `TestBodyOfAnAnsweredRequestIsDiscardedFromTheReadAheadBuffer`.
+
+**Successors.** `TestFramesOfAnAnsweredStreamKeepTheConnectionOpen` and `TestClientCanFinishAnUploadAfterItsResponse` replace `TestBodyOfAnAnsweredRequestIsDiscardedFromTheReadAheadBuffer`. The filter before net/http's server is [deleted](../http2-server.md#changed-tests).

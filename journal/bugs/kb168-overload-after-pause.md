@@ -16,3 +16,5 @@ The first fix covered only the first row below, and a model tester still got 6 t
 **Runs.** Five validator processes on two cores, at 150 payments/s, with pauses of 0.65 to 4 s: 43 answers of 429 in five pauses before, and none in eight afterwards.
 
 **Tests.** `TestPauseOfTheGatewayIsNoQueueDelay`, `TestShortPauseOfABusyGatewayIsNoQueueDelay`, `TestEntriesOfAPauseDoNotFillTheLanes` and `internal/api/pause_test.go`.
+
+**Successors.** `TestPauseOfTheGatewayIsNoQueueDelay` replaces `TestShortPauseOfABusyGatewayIsNoQueueDelay` and `TestEntriesOfAPauseDoNotFillTheLanes`. [One measured queue delay](../queue-delay-admission.md#changed-tests) has taken the place of the pause detectors.

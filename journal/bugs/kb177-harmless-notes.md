@@ -18,3 +18,5 @@ Five ambiguous files had been accepted and are now errors: the note "USD Account
 **Limit.** The rules remain heuristics. "gift card of EUR 20" in a file that names no currency, and the title row "in EUR M. Meier", stay errors, because each has a second reading.
 
 **Tests.** `TestUnambiguousBalancesAreAccepted` and `TestAmbiguousBalancesAreRejectedWithTheirLine`.
+
+**Successors.** `TestAnyUninterpretedTextIsAnAmbiguity` and `TestTwoColumnFilesHaveNoAmbiguity` replace `TestUnambiguousBalancesAreAccepted` and `TestAmbiguousBalancesAreRejectedWithTheirLine`. [Any uninterpreted text](kb277-uninterpreted-columns.md) now needs the expected totals, and the word lists are deleted.

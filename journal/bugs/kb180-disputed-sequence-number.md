@@ -49,3 +49,5 @@ Without a connection, a probe that was lost looks like one whose response was lo
 | Probe only the higher number, with a short expiry | Not built. Expiry follows the checkpoint time, so one liar would delay every `Sign` by that lifetime and two checkpoints |
 
 Tests confirm that a third gateway avoids the probe, and that `Resume` makes the waiting payment final. Expected to fail: `TestOfflineSignFollowsNoUndeliveredProbe`, `TestSeriesFollowsNoUnexpiredHigherProbe`.
+
+**Successors.** `TestClaimedSequenceNumberSelectsNoCoin` and `TestExactRequestNeedsAConfirmationAfterASkippedCoin` replace `TestLowSequenceNumberCausesNoSecondChargeFromARestoredSeries`, `TestOfflineSignFollowsNoUndeliveredProbe`, `TestOfflineSignFollowsAProbeWhoseResponseIsLost` and `TestSeriesFollowsNoUnexpiredHigherProbe`. The wallet [no longer probes or adopts](../wallet-state-machine.md#replaced-tests) a claimed sequence number.

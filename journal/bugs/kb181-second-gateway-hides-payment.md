@@ -13,3 +13,5 @@
 **Cost.** With two gateways, a wait holds three requests instead of two. With more, it usually sends one further request, which is answered at once.
 
 **Tests.** `TestSecondGatewayHidesNoPaymentFromTheCollectingOneOnASlowLink`, `TestNearerOfTwoGatewaysHidesNoPayment`, and "a wait with two gateways asks the collecting one for a report before the other has answered" in `wait.test.js`.
+
+**Successors.** `TestNoGatewayHidesAPaymentFromAWatch` replaces `TestSecondGatewayHidesNoPaymentFromTheCollectingOneOnASlowLink` and `TestNearerOfTwoGatewaysHidesNoPayment`. A wait now [returns at the first verified payment](../sale-results.md#replaced-tests), and only a watch promises the others.

@@ -10,3 +10,5 @@ and ignored `kEUR` in a currency column and title rows with lakhs, crore, paise 
 **Limit.** A file that is cut off within its last number is valid CSV. Only the printed total shows that.
 
 **Tests.** `TestAmbiguousBalancesAreRejectedWithTheirLine` and `TestUnambiguousBalancesAreAccepted`.
+
+**Successors.** `TestAnyUninterpretedTextIsAnAmbiguity` and `TestTwoColumnFilesHaveNoAmbiguity` replace `TestAmbiguousBalancesAreRejectedWithTheirLine` and `TestUnambiguousBalancesAreAccepted`. [Any uninterpreted text](kb277-uninterpreted-columns.md) now needs the expected totals, and the word lists are deleted.

@@ -11,3 +11,5 @@
 **Cost.** A faulty gateway adds 25 ms. One that invents a payment and withholds the proof adds 5 s to each `payment wait`, and to the waits of a kept client until it has failed once in 10 minutes. A slow proof looks the same. `WatchPayments` and `--follow` have no such delay.
 
 **Tests.** `TestWaitProvesAPaymentThatOnlyTheThirdGatewayReports`, `TestGatewayThatWithholdsAProofDelaysOneWait`, and their counterparts in `wait.test.js`.
+
+**Successors.** `TestNoGatewayHidesAPaymentFromAWatch` and `TestUnprovenClaimDelaysNoWait` replace `TestWaitProvesAPaymentThatOnlyTheThirdGatewayReports` and `TestGatewayThatWithholdsAProofDelaysOneWait`. A wait now [returns at the first verified payment](../sale-results.md#replaced-tests), and only a watch promises the others.

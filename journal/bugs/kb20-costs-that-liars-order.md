@@ -38,3 +38,5 @@ A faulty gateway forwards the rivals of a coin to several lanes at once. Each ba
 **Failed attempt.** A batcher waited 150 ms for each lane between the payer's home lane and its own, so that it would see an earlier rival. But retries wait too.
 With a fifth of 20 simulated validators killed, the p99 rose from 481 to 1,157 ms, which is worse than the bug. A delay only for suspect gateways or payers was not built: payments and new accounts are free, so a liar can dilute either record,
 and a wallet's double spends can make honest gateways suspect. Expected failure: `TestGatewayCannotKeepPuttingRivalsIntoAnHonestLane`.
+
+**Successors.** `TestServerDividesItsRateEquallyAmongThePeers` replaces `TestServerLimitsEachPeerAndTheTotal`. The [egress scheduler](../egress.md) has no fixed rates.

@@ -9,3 +9,5 @@
 **Cost.** A liar still adds that time. The claim is not ignored, because two honest gateways can [lack a payment](kb198-third-gateway-ignored.md).
 
 **Tests.** `TestOneFalseClaimOfAPaymentDelaysAPurchaseByUnderASecond`.
+
+**Successors.** `TestRangedPurchaseOfASecondPhoneMakesNoQuery` replaces `TestOneFalseClaimOfAPaymentDelaysAPurchaseByUnderASecond`. The search for another file's payments is [deleted](../wallet-state-machine.md#replaced-tests).

@@ -24,3 +24,5 @@ On that process, an idle connection got its GOAWAY 2 minutes after its last resp
 **Tests.** `TestConnectionClosedWithAnOpenStreamIsFreed`, `TestIdleConnectionGetsAGracefulGoAway`, `TestIdleDeadlineOutlastsAReadAhead`.
 
 A model reviewer checked the fix on validator processes, and found no fault.
+
+**Successors.** `TestIdleConnectionGetsAGracefulGoAway` replaces `TestIdleDeadlineOutlastsAReadAhead`. The filter before net/http's server is [deleted](../http2-server.md#changed-tests). Its read-ahead had a deadline of its own.

@@ -14,3 +14,5 @@ The second never excluded a gateway that had sent its coverage. A model reviewer
 **Cost.** While the check is due, an open wallet asks up to 16 gateways once a second instead of once a minute, and a failing one up to ten times a second. [KB240](kb240-archive-delays-purchases.md) has the delays that a faulty gateway can cause.
 
 **Tests.** `TestArchiveIsSearchedAfterAFailureInAnEarlierPurchase`, `TestSearchThatAnotherGatewayEndsExcludesNoArchive`.
+
+**Successors.** `TestExactRequestNeedsAConfirmationAfterASkippedCoin` replaces `TestArchiveIsSearchedAfterAFailureInAnEarlierPurchase` and `TestSearchThatAnotherGatewayEndsExcludesNoArchive`. The search for another file's payments is [deleted](../wallet-state-machine.md#replaced-tests).

@@ -10,3 +10,5 @@
 
 **Tests.** `TestArchiveIsSearchedWithoutASkippedCoin`, `TestDistantArchiveProvesAPaymentAfterAConflict`. On real validators, the reviewer's 36 of 36 cases of this bug and KB219 paid once.
 Five random workloads had no double charge; two of them missed the 5 s of `next-purchase` on an overloaded host, and passed in a rerun.
+
+**Successors.** `TestExactRequestNeedsAConfirmationAfterASkippedCoin` and `TestRefusedSaleHidesNoPaymentOfAnotherFile` replace `TestArchiveIsSearchedWithoutASkippedCoin` and `TestDistantArchiveProvesAPaymentAfterAConflict`. The search for another file's payments is [deleted](../wallet-state-machine.md#replaced-tests).

@@ -11,3 +11,5 @@
 **Cost.** One of two gateways that reports a low number can add a failed probe, and up to 2 s, to a purchase, until a later payment is verified as final. With `KeepSigned`, the reviewer measured 3.0 s per `Sign` instead of 1.0 s. That probe is listed as pending if the validators have forgotten its coin.
 
 **Tests.** `TestWalletRecoversFromAFalseFirstSequenceNumberWithTwoGateways`, `TestResumeFillsTheGapOfAFalseFirstSequenceNumber`, `TestProbeOfAForgottenCoinBlocksNoPurchase`.
+
+**Successors.** `TestClaimedSequenceNumberSelectsNoCoin` replaces `TestWalletRecoversFromAFalseFirstSequenceNumberWithTwoGateways`, `TestResumeFillsTheGapOfAFalseFirstSequenceNumber` and `TestProbeOfAForgottenCoinBlocksNoPurchase`. The wallet [no longer probes or adopts](../wallet-state-machine.md#replaced-tests) a claimed sequence number.

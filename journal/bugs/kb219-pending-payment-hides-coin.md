@@ -11,3 +11,5 @@
 **Cost.** Up to three round trips for the purchase after an unknown outcome, and for each purchase with `KeepSigned` while a submitted payment is unexpired.
 
 **Tests.** `TestPendingPaymentHidesNoPaymentOfAnotherFile`, `TestVerifiedOutcomeOfAnEarlierPaymentEndsTheSaleQueries`.
+
+**Successors.** `TestRangedPurchaseOfASecondPhoneMakesNoQuery` replaces `TestVerifiedOutcomeOfAnEarlierPaymentEndsTheSaleQueries`. The search for another file's payments is [deleted](../wallet-state-machine.md#replaced-tests).

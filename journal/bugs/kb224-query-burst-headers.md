@@ -15,3 +15,5 @@
 With four copies of the tests of `cmd/voltra` on two cores, gateways answered 429 and 503 as documented, and two parallel subtests paid from one wallet. Each now has its own.
 The tests first repeated such answers for 90 s. A model reviewer showed that an outage of 20 s then passed four of them, so the limit is 10 s, except with short epochs.
 With that limit, 15 of 15 runs passed. While fsyncs took 0.4 to 0.7 s, the tests with short epochs missed their 90 s in 8 of 8 earlier runs.
+
+**Successors.** `TestQueryBurstWithinTheRateShareIsAnswered` replaces `TestQueryIsUnwrittenWhileItsHeaderWaits`. The filter before net/http's server is [deleted](../http2-server.md#changed-tests).

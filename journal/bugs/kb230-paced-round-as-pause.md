@@ -12,3 +12,5 @@ From 33 validators on, a congestion spaces the rounds by up to 400 ms ([KB25](kb
 **Cost.** None.
 
 **Tests.** `TestLatePacedRoundIsNoPause`, and `TestPauseBetweenPacedRoundsIsNoQueueDelay` for a real pause.
+
+**Successors.** `TestPauseOfTheGatewayIsNoQueueDelay` replaces `TestLatePacedRoundIsNoPause` and `TestPauseBetweenPacedRoundsIsNoQueueDelay`. [One measured queue delay](../queue-delay-admission.md#changed-tests) has taken the place of the pause detectors.

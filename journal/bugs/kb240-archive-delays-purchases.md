@@ -22,3 +22,5 @@ The reviewer's measurements, with local validators:
 Excluding an archive that sends no receipt was not built: it would also exclude an honest one that is starting, which is KB215.
 
 **Test.** Expected to fail: `TestLyingArchiveDelaysNoSendByTwoSeconds`.
+
+**Successors.** `TestRangedPurchaseOfASecondPhoneMakesNoQuery` replaces `TestLyingArchiveDelaysNoSendByTwoSeconds`. The search for another file's payments is [deleted](../wallet-state-machine.md#replaced-tests).

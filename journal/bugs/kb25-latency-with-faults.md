@@ -62,3 +62,5 @@ Those runs paced only the rounds. With 40 validators and 200 us, the shards alon
 Without it, no validator served the audit. With it, payments kept becoming final, but the p99 reached 58 s and more. The flooders' batches, which every validator must verify, are the likely cause there.
 
 **Tests.** `TestStatusesDoNotSustainACongestion`, `TestLongPathIsNoQueueThatPacesTheRounds`.
+
+**Successors.** `TestLongPathIsNoQueue` replaces `TestLongPathIsNoQueueThatPacesTheRounds`. It has moved to package `reads`.

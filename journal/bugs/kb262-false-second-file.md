@@ -15,3 +15,5 @@ A double charge is worse, so it was undone. Counting only refusals for a conflic
 After the expiry, the wallet verifies the refusal while one of its two gateways is down, and so records it as `expired`. Believing that one gateway's reason would let it hide a second file again.
 
 **Tests.** Expected to fail: `TestRewriteAfterACancellationImpliesNoSecondFile`, `TestUnconfirmedConflictImpliesNoSecondFile`.
+
+**Successors.** `TestCancellationsImplyNoSecondFile` replaces `TestRewriteAfterACancellationImpliesNoSecondFile` and `TestUnconfirmedConflictImpliesNoSecondFile`.

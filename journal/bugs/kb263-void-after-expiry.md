@@ -16,3 +16,5 @@ The rest of this entry precedes [the wallet's state machine](../wallet-state-mac
 
 **Tests.** `TestFalseExpiryJustAfterTheExpiryDoesNotFailTheNextPurchase`, `TestFalseExpiryOfAnUnfundedPaymentDoesNotFailTheNextPurchase`, `TestCoinOfAJustExpiredPaymentIsReusedIfTwoGatewaysConfirmIt`.
 Expected to fail: `TestFalseExpiryWithALateCheckpointTimeDoesNotFailTheNextPurchase`.
+
+**Successors.** `TestCoinOfAJustExpiredPaymentIsReused` replaces `TestCoinOfAJustExpiredPaymentIsReusedIfTwoGatewaysConfirmIt`. The wallet needs a proof of the expiry instead of two claims.

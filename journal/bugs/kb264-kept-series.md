@@ -16,3 +16,5 @@ A submission would charge a sale that no shop has submitted if the higher answer
 **Cost.** A gateway that claims a higher number can delay the decline by 4 s.
 
 **Tests.** `TestLowSequenceNumberDoesNotBlockSendAfterASubmittedSeries`, `TestHighSequenceNumberDoesNotMakeSendPassAKeptSeries`. Expected to fail: `TestLowSequenceNumberDoesNotBlockSendAfterACancelledSeries`.
+
+**Successors.** `TestLowSequenceNumberDoesNotBlockSendAfterAKeptSeries` and `TestFalseClaimOfASpendBlocksNoKeptSeries` replace `TestLowSequenceNumberDoesNotBlockSendAfterASubmittedSeries`, `TestHighSequenceNumberDoesNotMakeSendPassAKeptSeries` and `TestLowSequenceNumberDoesNotBlockSendAfterACancelledSeries`. The wallet [no longer probes or adopts](../wallet-state-machine.md#replaced-tests) a claimed sequence number.

@@ -11,3 +11,5 @@ Two ditto marks in one row joined columns, so that another column was read as th
 **Cost.** A note of several lines is refused if it precedes the address column and has an address after a delimiter.
 
 **Tests.** `TestStrayQuotesAreRejectedWithTheirLine`, `TestNoPairOfStrayQuotesChangesTheAccounts`, `TestQuotedValuesOfSpreadsheetsAreAccepted` and `TestStrayQuotesHideNoRowOfATrace`.
+
+**Successors.** `TestNoPairOfStrayQuotesChangesAnUnambiguousFile` and `TestAnyUninterpretedTextIsAnAmbiguity` replace `TestStrayQuotesAreRejectedWithTheirLine` and `TestNoPairOfStrayQuotesChangesTheAccounts`. [Any uninterpreted text](kb277-uninterpreted-columns.md) now needs the expected totals, and the word lists are deleted.

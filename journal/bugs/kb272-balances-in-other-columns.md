@@ -14,3 +14,5 @@ A model reviewer found that this refused 26 of 30 exports with 2% `NULL` in the 
 **Limit.** A shifted row that has numbers in the same columns as the others is read as it stands ([KB277](kb277-uninterpreted-columns.md)).
 
 **Test.** `TestBalancesOutsideTheirColumnAreRejected`.
+
+**Successors.** `TestAnyUninterpretedTextIsAnAmbiguity` and `TestGenesisCreateRequiresTotalsForAnAmbiguousFile` replace `TestBalancesOutsideTheirColumnAreRejected`. [Any uninterpreted text](kb277-uninterpreted-columns.md) now needs the expected totals, and the word lists are deleted.

@@ -9,3 +9,5 @@
 **Cost.** A column whose only text is the honorific `Dr`, under another title, must be renamed or removed.
 
 **Test.** `TestNegativeSignsAmongEmptyCellsAreRejected`.
+
+**Successors.** `TestAnyUninterpretedTextIsAnAmbiguity` and `TestGenesisCreateRequiresTotalsForAnAmbiguousFile` replace `TestNegativeSignsAmongEmptyCellsAreRejected`. [Any uninterpreted text](kb277-uninterpreted-columns.md) now needs the expected totals, and the word lists are deleted.

@@ -11,3 +11,5 @@
 **Limit.** The phrases are a list, and a number in a column `unit` is not interpreted. The printed total must be compared with the books.
 
 **Test.** `TestBalancesInOtherUnitsAreRejected`.
+
+**Successors.** `TestAnyUninterpretedTextIsAnAmbiguity` and `TestGenesisCreateRequiresTotalsForAnAmbiguousFile` replace `TestBalancesInOtherUnitsAreRejected`. [Any uninterpreted text](kb277-uninterpreted-columns.md) now needs the expected totals, and the word lists are deleted.

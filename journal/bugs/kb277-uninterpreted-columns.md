@@ -24,3 +24,5 @@ Of 59 generated variants of a plain file, 27 gave the expected genesis, 32 were 
 
 **Tests.** `TestAnyUninterpretedTextIsAnAmbiguity` and `TestGenesisCreateRequiresTotalsForAnAmbiguousFile`. They replace the tables of accepted and rejected words in `ambiguity_test.go`
 and `TestStrayQuotesAreRejectedWithTheirLine`, whose files all have a further column, a longer title or a title row.
+
+**Successors.** `TestNoPairOfStrayQuotesChangesAnUnambiguousFile` and `TestAnyUninterpretedTextIsAnAmbiguity` replace `TestStrayQuotesAreRejectedWithTheirLine`.

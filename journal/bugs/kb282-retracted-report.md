@@ -14,3 +14,5 @@ The same replacement lost a real second payment, if an honest gateway's proof of
 **Cost.** The first such wait lasts the full 5 s, as with a withheld proof.
 
 **Tests.** `TestGatewayThatRetractsAReportDelaysOneWait`, `TestEarlierProofDoesNotRetractALaterReport`; "a gateway that retracts a report delays one wait" in `clients/typescript/test/wait.test.js`.
+
+**Successors.** `TestNoGatewayHidesAPaymentFromAWatch` and `TestUnprovenClaimDelaysNoWait` replace `TestGatewayThatRetractsAReportDelaysOneWait` and `TestEarlierProofDoesNotRetractALaterReport`. A wait now [returns at the first verified payment](../sale-results.md#replaced-tests), and only a watch promises the others.

@@ -9,3 +9,5 @@
 **Not built.** Excluding that verification would not cover a slow gateway, which looks like a liar. `WatchPayments` and `--follow` have no such limit.
 
 **Test.** Expected to fail: `TestWaitOmitsNoPaymentWhoseProofTakesOver5Seconds`.
+
+**Successors.** `TestNoGatewayHidesAPaymentFromAWatch` replaces `TestWaitOmitsNoPaymentWhoseProofTakesOver5Seconds`. A wait now [returns at the first verified payment](../sale-results.md#replaced-tests), and only a watch promises the others.

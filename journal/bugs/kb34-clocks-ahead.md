@@ -33,3 +33,5 @@ exactly the inputs of a real outage or a correction with f slow clocks, after wh
 **Tests.** `TestPaymentIsFinalAfterMostClocksWereAhead`, `TestExpiredPaymentIsNotFinalWhileAJumpIsDelayed` and the others in `replica/checkpoint_time_test.go`. The first one used to sign wrong reports by itself, which bypassed any choice of the clock; it now restarts validators with offsets, as the tester did.
 It lost the cases with one right clock in the first quorum, which mirror those of `TestCheckpointTimeFollowsAnOutage`.
 `TestCheckpointTimeReturnsAfterAllValidatorsStartedAhead` and `TestShortStepOfAllClocksMovesNoCheckpointTime` are expected to fail, and for the cost `TestCheckpointTimeFollowsAnOutageWithMostClocksRight`.
+
+**Successors.** `TestFaultyBatcherChargesNoExpiredPaymentAfterAnOutage` replaces `TestExpiredPaymentIsNotFinalWhileAJumpIsDelayed`. It has [the same clocks](../clocks.md#replaced-tests).

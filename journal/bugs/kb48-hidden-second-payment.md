@@ -15,3 +15,5 @@ so any wait that returns with one gateway has such a limit. `WatchPayments` has 
 **Cost.** A reported payment without a proof can delay the result by 5 s.
 
 **Tests.** `TestWaitProvesASecondPaymentThatADistantGatewayReports`, and "a wait proves a second payment that the collecting gateway omits" in `wait.test.js`, fail without the fix.
+
+**Successors.** `TestNoGatewayHidesAPaymentFromAWatch` replaces `TestWaitProvesASecondPaymentThatADistantGatewayReports`. A wait now [returns at the first verified payment](../sale-results.md#replaced-tests), and only a watch promises the others.

@@ -9,3 +9,5 @@
 **Cost.** An answer below the stored count is asked for again after 1 s, because accounts can lag by that.
 
 **Tests.** `TestOfflineSignUsesTheNextCoin`, `TestResumeSignsNoSpentCoin`, `TestResumeLeavesNoFillerOfASpentCoin` (a race of the first fix, which `TestWalletModel` found), `TestSignReservesTheCoinOfAPaymentThatVersion1ListsAsDeclined`.
+
+**Successors.** `TestSignReplacesOnlyAfterItsRefusalAPaymentThatVersion1ListsAsDeclined` replaces `TestSignReservesTheCoinOfAPaymentThatVersion1ListsAsDeclined`. The wallet now cancels the declined payment first.

@@ -23,3 +23,5 @@ A build that stored no decline kept the funded payment, and so also failed `Test
 **Cost.** If only one of several gateways answers, a purchase waits up to 1 s for a second, or half of its timeout with a new file. A new file of an account with over 1,024 payments starts with a probe.
 
 **Tests.** `client/wallet_sequence_test.go`. Expected to fail: `TestOneFalseDeclineDoesNotMakeTheNextPurchaseCancel`, `TestTwoFalseDeclinesDoNotMakeResumeCancel`.
+
+**Successors.** `TestNextPurchaseDoesNotChargeADeclinedPaymentWithoutAnOutcome` replaces `TestNextPurchaseDoesNotSubmitAPaymentThatOneGatewayDeclined`. That test required a cancellation on one gateway's claim.

@@ -22,3 +22,5 @@ peaks at 387 MiB with the large headers and at 824 MiB without them, of which 30
 [KB121](kb121-retained-memory.md) covers connections and waiting slots.
 
 **Tests.** `TestOpenRequestsOfEveryRouteHaveBoundedMemory`, `TestStalledResponsesOfManyClientsLeaveMemoryForAnother`, `TestIncompleteHeadersHaveBoundedMemory`, `TestConnectionIsNotDecodedFarAheadOfItsHandlers`.
+
+**Successors.** `TestOneClientHoldsBoundedMemory` and `TestBurstBeyondTheMemoryForRequestsClosesAConnectionThatIsNotRead` replace `TestConnectionIsNotDecodedFarAheadOfItsHandlers`. The filter before net/http's server is [deleted](../http2-server.md#changed-tests).

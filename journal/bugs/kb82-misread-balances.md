@@ -21,3 +21,5 @@ Rejecting every row with excess empty fields was considered, but some programs e
 
 **Notes that name a currency.** A first attempt counted every code in every column, and refused words and names such as `All` and `Bob`. Now only upper-case codes count, except 15 that are words,
 and symbols that stand apart from any number. A column of other three-letter codes is exempt. A note such as "in dollars" is text that the command does not interpret.
+
+**Successors.** `TestAnyUninterpretedTextIsAnAmbiguity`, `TestTwoColumnFilesHaveNoAmbiguity` and `TestCommaWithTwoReadingsIsRejected` replace `TestAmbiguousBalancesAreRejectedWithTheirLine` and `TestUnambiguousBalancesAreAccepted`. [Any uninterpreted text](kb277-uninterpreted-columns.md) now needs the expected totals, and the word lists are deleted.

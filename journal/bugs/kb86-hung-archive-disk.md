@@ -29,3 +29,5 @@ A process that does all of the archive's file operations would stay in a contain
 
 **Tests.** `TestHungOperationIsReportedAfterTheTimeout`, `TestHungDiskBlocksNoCaller`, `TestHungDiskDoesNotDelayLookupsByTheirTimeout` and `TestVersion1OnAFullDiskServesStatements` in `internal/archive`.
 `TestRootValidatorExitsWhileTheFUSEServerOfItsArchiveHangs` in `cmd/voltra` needs root, and is expected to fail.
+
+**Successors.** `TestEarlierVersionOnAFullDiskServesStatements` replaces `TestVersion1OnAFullDiskServesStatements`. It covers each earlier version.

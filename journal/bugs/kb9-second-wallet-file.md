@@ -87,3 +87,5 @@ With 256 concurrent calls, and five validators on the same three cores, one run 
 A `Send` of such a file without a connection signs nothing. `payment.Key` has a new method, `GetSeed`, for the archive's authorization.
 
 **Tests.** `client/wallet_reference_test.go`, `client/wallet_archive_test.go`. Expected to fail: `TestSecondWalletFilePaysOnceBeyondTheRetention`, `TestRestoredWalletFilePaysOnceLongAfterAConflict`.
+
+**Successors.** `TestRangedRequestIsPaidOnceByAnyFile` and `TestExactRequestNeedsAConfirmationAfterASkippedCoin` replace `TestSecondWalletFilePaysOnceBeyondTheRetention` and `TestRestoredWalletFilePaysOnceLongAfterAConflict`. The search for another file's payments is [deleted](../wallet-state-machine.md#replaced-tests).
