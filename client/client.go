@@ -54,6 +54,9 @@ type Config struct {
 	// OnUnmatched, if not nil, is called on the goroutine of a wait. It gets verified final payments with the payee
 	// and the reference of the sale that do not pay it: they have another amount, or precede its SaleStart.
 	OnUnmatched func(ReceivedPayment)
+	// OnFollowFailure, if not nil, is called on the goroutine of FollowPayments, at most once a second, while no gateway
+	// delivers and it keeps trying. It gets the failure of each gateway.
+	OnFollowFailure func(error)
 }
 
 // Client talks to the gateways of one network. It is safe for concurrent use. Keep one for the life

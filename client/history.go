@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"voltra.dev/voltra/internal/statement"
@@ -50,26 +49,32 @@ func (n *Network) ParseReadGrant(text string) (ReadAccess, error) {
 	return ReadAccess{grant.Address, grant.NewCredential()}, nil
 }
 
-// openArchive returns the client of gateway, once Config.Network has the validators that the gateway names.
-func (c *Client) openArchive(ctx context.Context, gateway string, access ReadAccess) (*statement.Client, error) {
+// openArchive returns the client and the coverage of gateway, once Config.Network has the validators that the gateway names.
+func (c *Client) openArchive(ctx context.Context, gateway string, access ReadAccess) (*statement.Client, *statement.Coverage, error) {
 	if err := c.config.Network.state.Load().CheckExpiry(time.Now()); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnproven, err)
+		return nil, nil, fmt.Errorf("%w: %w", ErrUnproven, err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
-	_, err := c.sendRequest(ctx, gateway+"/v1/archive", nil)
+	coverage, err := fetchJSON[statement.Coverage](ctx, c, gateway+"/v1/archive")
 	archive := statement.NewClient(gateway, access.credential)
 	archive.SetHTTPClient(&c.httpClient)
-	return archive, err
+	return archive, &coverage, err
 }
 
 func (c *Client) getChain() *trust.Chain { return c.config.Network.state.Load().Chain }
 
-func describeArchiveFailure(gateway string, err error) error {
-	if errors.Is(err, statement.ErrVerification) {
-		err = fmt.Errorf("%w: %w", ErrUnproven, err)
+// recordHistory renews the trust periods by a verified history.
+func (c *Client) recordHistory(history *History) error {
+	return c.config.Network.recordHeader(statement.GetClosingHeader(&history.Summary))
+}
+
+// markUnproven makes false evidence of an archive, and the end of the trust period, match ErrUnproven.
+func markUnproven(err error) error {
+	if !errors.Is(err, ErrUnproven) && (errors.Is(err, statement.ErrVerification) || errors.Is(err, ErrTrustExpired)) {
+		return fmt.Errorf("%w: %w", ErrUnproven, err)
 	}
-	return fmt.Errorf("%s: %w", gateway, err)
+	return err
 }
 
 // ListPayments returns about count of the newest payments up to checkpoint lastNumber, the newest first, from a gateway in archive mode.
@@ -81,62 +86,13 @@ func (c *Client) ListPayments(ctx context.Context, access ReadAccess, lastNumber
 	ctx, cancel := c.limitContext(ctx)
 	defer cancel()
 	return awaitFirstValue(queryWithFanout(ctx, c, 1, func(gateway string) (history *History, err error) {
-		archive, err := c.openArchive(ctx, gateway, access)
+		archive, coverage, err := c.openArchive(ctx, gateway, access)
 		if err == nil {
-			history, err = archive.ListNewest(ctx, c.getChain, access.address, lastNumber, count)
+			history, err = archive.ListNewest(ctx, c.getChain(), coverage, access.address, lastNumber, count)
 		}
-		if errors.Is(err, statement.ErrVerification) {
-			err = fmt.Errorf("%w: %w", ErrUnproven, err)
+		if err == nil {
+			err = c.recordHistory(history)
 		}
-		return history, err
+		return history, markUnproven(err)
 	}))
-}
-
-// FollowPayments passes handleHistory the payments after checkpoint afterNumber, oldest first and each once, a few seconds after they are final.
-// Store Closing.Checkpoint together with their effects, and pass it as afterNumber after a restart. An idle account gets an empty History every 10 s.
-//
-// It uses the gateways in archive mode in turn, and outlasts their outages. It returns the error of ctx or of handleHistory,
-// or the failures of all gateways if each has refused the request or sent a false proof twice in a row.
-func (c *Client) FollowPayments(ctx context.Context, access ReadAccess, afterNumber uint64, handleHistory func(*History) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer context.AfterFunc(c.lifetime, func() { cancel(nil) })()
-	gateways := c.config.Gateways
-	var failures []error
-	for index := 0; ctx.Err() == nil; index = (index + 1) % len(gateways) {
-		startNumber := afterNumber
-		archive, err := c.openArchive(ctx, gateways[index], access)
-		if err == nil {
-			err = archive.Follow(ctx, c.getChain(), access.address, afterNumber, func(history *History) error {
-				if err := handleHistory(history); err != nil {
-					cancel(err)
-					return err
-				}
-				afterNumber = history.Closing.Checkpoint
-				return nil
-			})
-		}
-		// A change of the validators fails one verification, and the next request then fetches it.
-		if afterNumber > startNumber || !isLastingArchiveFailure(err) {
-			failures = nil
-		} else if failures = append(failures, describeArchiveFailure(gateways[index], err)); len(failures) == 2*len(gateways) {
-			return errors.Join(failures[len(gateways):]...)
-		}
-		if afterNumber == startNumber && index == len(gateways)-1 {
-			sleepFor(ctx, 4*pollInterval)
-		}
-	}
-	return context.Cause(ctx)
-}
-
-// isLastingArchiveFailure is false for not_covered, because an archive can be behind or fill a gap.
-func isLastingArchiveFailure(err error) bool {
-	var problem payment.Problem
-	if failure, isFound := errors.AsType[*statusError](err); isFound {
-		problem = failure.Problem
-	} else if failure, isFound := errors.AsType[*statement.ResponseError](err); isFound {
-		problem = failure.Problem
-	}
-	return problem.Status == http.StatusUnauthorized || problem.Code == "archive_disabled" || problem.Code == "route_not_found" ||
-		errors.Is(err, statement.ErrVerification) || errors.Is(err, ErrUnproven)
 }

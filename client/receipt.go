@@ -127,5 +127,12 @@ func (c *Client) fetchReceipt(ctx context.Context, gateway string, id payment.ID
 	if err == nil {
 		_, err = c.config.Network.verifyReceipt(id, &proof, expected)
 	}
-	return proof, err
+	if err != nil {
+		return proof, err
+	}
+	header, err := c.decodeHeader(proof.Header)
+	if err == nil {
+		err = c.config.Network.recordHeader(header)
+	}
+	return proof, markUnproven(err)
 }

@@ -31,6 +31,7 @@ type clientFlags struct {
 	timeout                      time.Duration
 	trustGateways                bool
 	onUnmatched                  func(client.ReceivedPayment)
+	onFollowFailure              func(error)
 	omitsNotices                 bool // for a command that reports many payments itself
 }
 
@@ -120,7 +121,7 @@ func (f *clientFlags) runSession(command *cobra.Command, run func(clientSession)
 	if len(f.gateways) == 0 {
 		return cli.NewUsageError("--gateway or --devnet is required")
 	}
-	config := client.Config{Network: network, Gateways: f.gateways, Timeout: f.timeout, TrustGateways: f.trustGateways, OnUnmatched: f.onUnmatched}
+	config := client.Config{Network: network, Gateways: f.gateways, Timeout: f.timeout, TrustGateways: f.trustGateways, OnUnmatched: f.onUnmatched, OnFollowFailure: f.onFollowFailure}
 	if !f.omitsNotices {
 		config.OnDeclined = func(decline client.Decline) { printNotice(command, decline.PaymentID, decline.Code) }
 		config.OnContested = func(id payment.ID) { printNotice(command, id, "contested") }

@@ -15,6 +15,7 @@ import (
 
 	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/statefile"
+	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
 )
 
@@ -73,7 +74,7 @@ func (f *clientFlags) saveState(network *client.Network) error {
 	})
 }
 
-// startSavingState stores each change of the validators while a command runs, which can be for months. stop stores the final state.
+// startSavingState stores each change of the validators, and hourly the renewed trust period, while a command runs, which can be for months. stop stores the final state.
 func (f *clientFlags) startSavingState(command *cobra.Command, network *client.Network) (stop func()) {
 	saveOrWarn := func() {
 		if err := f.saveState(network); err != nil { // The exit code must remain that of the payment.
@@ -83,14 +84,14 @@ func (f *clientFlags) startSavingState(command *cobra.Command, network *client.N
 	loadedState, savedNumber, stopped := network.EncodeState(), network.GetConfigurationNumber(), make(chan struct{})
 	var running sync.WaitGroup
 	running.Go(func() {
-		for ticks := time.Tick(stateCheckInterval); ; {
+		for ticks, savedAt := time.Tick(stateCheckInterval), time.Now(); ; {
 			select {
 			case <-stopped:
 				return
 			case <-ticks:
 			}
-			if number := network.GetConfigurationNumber(); number > savedNumber {
-				savedNumber = number
+			if number := network.GetConfigurationNumber(); number > savedNumber || time.Since(savedAt) >= time.Hour {
+				savedNumber, savedAt = number, time.Now()
 				saveOrWarn()
 			}
 		}
@@ -100,5 +101,35 @@ func (f *clientFlags) startSavingState(command *cobra.Command, network *client.N
 		if running.Wait(); !bytes.Equal(network.EncodeState(), loadedState) {
 			saveOrWarn()
 		}
+	}
+}
+
+// loadAnchor returns the genesis with the state of --network-state.
+func (f *clientFlags) loadAnchor() (trust.Anchor, error) {
+	network, err := f.loadGenesis()
+	if err != nil {
+		return trust.Anchor{}, err
+	}
+	anchor := trust.NewAnchor(trust.NewChain(network), time.Now())
+	err = f.restoreState(network.NetworkID, func(encoded []byte) (err error) {
+		if anchor, err = anchor.DecodeAnchor(encoded); err != nil {
+			return err
+		}
+		return anchor.CheckExpiry(time.Now())
+	})
+	return anchor, err
+}
+
+// saveAnchor is saveState for a result of loadAnchor. A failure is only a warning.
+func (f *clientFlags) saveAnchor(command *cobra.Command, anchor trust.Anchor) {
+	network, err := f.loadNetwork()
+	if err == nil {
+		err = network.RestoreState(anchor.Encode())
+	}
+	if err == nil {
+		err = f.saveState(network)
+	}
+	if err != nil {
+		command.PrintErrf("warning: --network-state is not saved: %v\n", err)
 	}
 }

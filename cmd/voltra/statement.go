@@ -17,7 +17,6 @@ import (
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/devnet"
 	"voltra.dev/voltra/internal/statement"
-	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
 )
 
@@ -59,7 +58,7 @@ time. A number or a date is included in the period. A time ends the period befor
 			if options.outputPath == "" && cli.IsJSON(command) {
 				return cli.NewUsageError("--json prints the totals to stdout, so the CSV needs --output")
 			}
-			summary, err := exportStatement(command.Context(), &options, address, command.OutOrStdout())
+			summary, err := exportStatement(command, &options, address)
 			if err != nil {
 				return addStatementExitCode(err)
 			}
@@ -181,7 +180,8 @@ func findArchive(ctx context.Context, gateways []string, credential statement.Cr
 	return nil, fmt.Errorf("no gateway serves an archive (storage.archive_directory enables one): %w", errors.Join(failures...))
 }
 
-func exportStatement(ctx context.Context, options *statementOptions, address payment.Address, stdout io.Writer) (*statement.Summary, error) {
+func exportStatement(command *cobra.Command, options *statementOptions, address payment.Address) (*statement.Summary, error) {
+	ctx := command.Context()
 	from, fromErr := statement.ParseBound(options.from, false)
 	to, toErr := statement.ParseBound(options.to, true)
 	if err := errors.Join(fromErr, toErr); err != nil {
@@ -195,11 +195,11 @@ func exportStatement(ctx context.Context, options *statementOptions, address pay
 	} else if options.proofsPath != "" && filepath.Clean(options.proofsPath) == filepath.Clean(options.outputPath) {
 		return nil, cli.NewUsageError("--proofs and --output name the same file")
 	}
-	chain, err := options.loadChain()
+	anchor, err := options.loadAnchor()
 	if err != nil {
 		return nil, err
 	}
-	credential, err := options.loadCredential(chain.NetworkID, address)
+	credential, err := options.loadCredential(anchor.NetworkID, address)
 	if err != nil {
 		return nil, err
 	}
@@ -207,15 +207,14 @@ func exportStatement(ctx context.Context, options *statementOptions, address pay
 	if err != nil {
 		return nil, err
 	}
-	if chain, _, err = source.UpdateChain(ctx, chain); err != nil {
-		return nil, err
-	}
-	period, err := statement.ResolvePeriod(ctx, chain, source, address, from, to)
+	defer func() { options.saveAnchor(command, anchor) }()
+	period, err := source.ResolvePeriod(ctx, &anchor, address, from, to)
 	if err != nil {
 		return nil, err
 	}
+	chain := anchor.Chain
 	var summary *statement.Summary
-	err = writeVerifiedFile(options.outputPath, stdout, func(output io.Writer) error {
+	err = writeVerifiedFile(options.outputPath, command.OutOrStdout(), func(output io.Writer) error {
 		if options.proofsPath == "" {
 			summary, err = statement.Export(ctx, chain, source, address, period.Range, output)
 			return err
@@ -233,25 +232,8 @@ func exportStatement(ctx context.Context, options *statementOptions, address pay
 		return nil, err
 	}
 	summary.IsOpen = period.IsOpen
-	return summary, nil
-}
-
-// loadChain returns the genesis with the changes of --network-state.
-func (f *clientFlags) loadChain() (*trust.Chain, error) {
-	network, err := f.loadGenesis()
-	if err != nil {
-		return nil, err
-	}
-	chain := trust.NewChain(network)
-	err = f.restoreState(network.NetworkID, func(encoded []byte) error {
-		anchor, err := chain.DecodeAnchor(encoded)
-		if err != nil {
-			return err
-		}
-		chain = anchor.Chain
-		return anchor.CheckExpiry(time.Now())
-	})
-	return chain, err
+	anchor, err = anchor.RecordHeader(time.Now(), statement.GetClosingHeader(summary))
+	return summary, err
 }
 
 // writeVerifiedFile gives writeContent a temporary file, so that nothing reaches path unless it succeeds. An empty path selects stdout.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/cli"
@@ -88,9 +89,14 @@ func newStatementFollowCommand() *cobra.Command {
 		Short: "Print an account's payments as they are certified, each once and proven to be complete",
 		Long: `Print the payments of an account from the validators in archive mode, until an interrupt.
 Each group of payments ends with the --from that resumes after it. With --json, a group is
-one object, whose closing.checkpoint precedes that number, and an idle account gets one every 10 s.`,
+one object, whose closing.checkpoint precedes that number, and an idle account gets one every 10 s.
+While no archive delivers, the cause goes to stderr once a minute.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			warnings := rate.Sometimes{Interval: time.Minute}
+			options.onFollowFailure = func(err error) {
+				warnings.Do(func() { command.PrintErrf("warning: no archive delivers, trying again: %v\n", err) })
+			}
 			return options.runWithAccess(command, arguments[0], func(session clientSession, access client.ReadAccess) error {
 				if firstNumber == 0 {
 					latest, err := session.GetLatestCheckpoint(session.ctx)

@@ -27,7 +27,7 @@ CSV_FILE must have the same bytes as the statement that it proves, and --output 
 			if err := checkOutputPath(outputPath); err != nil {
 				return err
 			}
-			chain, err := flags.loadChain()
+			anchor, err := flags.loadAnchor()
 			if err != nil {
 				return err
 			}
@@ -39,7 +39,7 @@ CSV_FILE must have the same bytes as the statement that it proves, and --output 
 			var summary *statement.Summary
 			err = writeVerifiedFile(outputPath, io.Discard, func(output io.Writer) error {
 				hash := sha256.New()
-				if summary, err = statement.VerifyProofs(command.Context(), chain, proofs, io.MultiWriter(output, hash)); err != nil {
+				if summary, err = statement.VerifyProofs(command.Context(), anchor.Chain, proofs, io.MultiWriter(output, hash)); err != nil {
 					return fmt.Errorf("%s: %w", arguments[0], err)
 				} else if len(arguments) == 1 {
 					return nil

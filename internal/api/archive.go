@@ -1,10 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
@@ -44,29 +44,6 @@ func (h *archiveHandle) acquireProofPermit(ctx context.Context, account payment.
 	return func() { releaseAccount(); releaseClient() }, true
 }
 
-// ArchiveAccountInput names an account, and proves the right to read its history. huma reads only exported embedded types.
-type ArchiveAccountInput struct {
-	Address       string `path:"address" doc:"bech32m with the prefix vlt"`
-	Authorization string `header:"Authorization" doc:"Required: 'Voltra EXPIRY.SIGNATURE.RESPONSE_KEY' by the account's key, 'Voltra-Grant' of a read grant, or 'Bearer TOKEN' of the archive's operator. With the first two, a body with status 200 is encrypted, as the only field ciphertext"`
-	// target is the path and the query of the request.
-	target string
-}
-
-// Resolve implements huma.Resolver.
-func (i *ArchiveAccountInput) Resolve(ctx huma.Context) []error {
-	location := ctx.URL()
-	i.target = location.RequestURI()
-	return nil
-}
-
-// encryptHistory is the huma.Transformer of the routes that take an ArchiveAccountInput.
-func encryptHistory(ctx huma.Context, status string, body any) (any, error) {
-	if status != "200" || !strings.HasPrefix(ctx.Operation().Path, "/v1/archive/accounts/") {
-		return body, nil
-	}
-	return statement.EncryptResponse(ctx.Header("Authorization"), body)
-}
-
 // ArchivePageInput selects a page of an account's payments.
 type ArchivePageInput struct {
 	ArchiveAccountInput
@@ -98,7 +75,15 @@ type archiveTimeInput struct {
 	Time time.Time `query:"time" required:"true" doc:"RFC 3339"`
 }
 
-var errArchiveDisabled = newProblem(http.StatusNotFound, "archive_disabled", "this validator does not run in archive mode, or is still starting")
+var errArchiveDisabled = newProblem(http.StatusNotFound, "archive_disabled", "this validator does not run in archive mode")
+
+// getNoArchiveProblem returns the answer of the archive's routes before SetArchive. A follower outlasts a start, but not errArchiveDisabled.
+func (s *Server) getNoArchiveProblem() *problem {
+	if s.config.HasArchive {
+		return newArchiveUnavailableProblem(archive.ErrLoading)
+	}
+	return errArchiveDisabled
+}
 
 // SetArchive selects the archive that the routes under /v1/archive serve, or none. It returns once no request uses the previous one.
 func (s *Server) SetArchive(served *archive.Archive, operatorToken string) {
@@ -133,33 +118,6 @@ func (s *Server) registerArchiveRoutes() {
 	s.registerArchiveStream()
 }
 
-// authorizeAccount returns the address of input if the request may read its history.
-func (s *Server) authorizeAccount(input *ArchiveAccountInput) (payment.Address, *problem) {
-	address, err := payment.ParseAddress(input.Address)
-	if err != nil {
-		return address, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
-	}
-	s.archive.mutex.RLock()
-	defer s.archive.mutex.RUnlock()
-	if s.archive.archive == nil {
-		return address, errArchiveDisabled
-	}
-	if err := s.archive.archive.CheckAvailable(); err != nil { // The token is not loaded before the archive is open.
-		return address, newArchiveUnavailableProblem(err)
-	}
-	isSigner, err := s.archive.archive.NewSignerCheck(address)
-	if err != nil {
-		return address, newArchiveUnavailableProblem(err)
-	}
-	account := statement.Account{Network: s.config.NetworkID, Address: address, IsSigner: isSigner}
-	if err := statement.VerifyAuthorization(input.Authorization, input.target, account, s.archive.operatorToken, time.Now()); err != nil {
-		failure := newProblem(http.StatusUnauthorized, "unauthorized", "%v", err)
-		failure.header = http.Header{"Www-Authenticate": {"Voltra, Voltra-Grant, Bearer"}}
-		return address, failure
-	}
-	return address, nil
-}
-
 func newArchiveUnavailableProblem(err error) *problem {
 	if errors.Is(err, archive.ErrFailed) {
 		return newProblem(http.StatusServiceUnavailable, "archive_failed", "%v; the validator's log has the cause", archive.ErrFailed)
@@ -172,7 +130,7 @@ func queryArchive[T any](s *Server, query func(*archive.Archive) (T, error)) (*b
 	s.archive.mutex.RLock()
 	defer s.archive.mutex.RUnlock()
 	if s.archive.archive == nil {
-		return nil, errArchiveDisabled
+		return nil, s.getNoArchiveProblem()
 	}
 	var result T
 	err := s.archive.archive.CheckAvailable()
@@ -218,7 +176,8 @@ func (s *Server) listArchivedPayments(ctx context.Context, input *archivePayment
 	if input.To != 0 && input.From > input.To {
 		return nil, newProblem(http.StatusBadRequest, codeMalformed, "from is %d, expected at most to, which is %d", input.From, input.To)
 	}
-	return s.readPage(ctx, query)
+	page, failure := s.readPage(ctx, query)
+	return page, cmp.Or(failure, s.checkAccess(address, input.Authorization))
 }
 
 func (s *Server) readPage(ctx context.Context, query archive.Query) (*bodyOutput[*statement.Page], *problem) {
@@ -247,7 +206,8 @@ func (s *Server) getArchivedBalance(ctx context.Context, input *archiveBalanceIn
 	if failure != nil {
 		return nil, failure
 	}
-	return s.proveBalance(ctx, address, input.Number)
+	proof, failure := s.proveBalance(ctx, address, input.Number)
+	return proof, cmp.Or(failure, s.checkAccess(address, input.Authorization))
 }
 
 func (s *Server) proveBalance(ctx context.Context, address payment.Address, number uint64) (*bodyOutput[*statement.BalanceProof], *problem) {

@@ -17,7 +17,11 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-const eventContentType = "text/event-stream"
+const (
+	eventContentType = "text/event-stream"
+	// maxEventPayments lets a link of 64 kbit/s carry an event within the timeout of its write, and within that of a client of any release.
+	maxEventPayments = 100
+)
 
 type archiveEventsInput struct {
 	ArchiveAccountInput
@@ -64,6 +68,7 @@ func (s *Server) followArchivedPayments(ctx context.Context, input *archiveEvent
 		defer slot.ReleaseAmount()
 		response.SetHeader("Content-Type", eventContentType)
 		response.SetHeader("Cache-Control", "no-store")
+		response.SetHeader("X-Accel-Buffering", "no") // nginx buffers a response by default.
 		stream.sendEvents(ctx)
 	}}, nil
 }
@@ -125,7 +130,7 @@ func (s *accountStream) sendRange(ctx context.Context, period statement.Range) (
 	if failure != nil {
 		return false
 	}
-	query.HasProofs = true
+	query.HasProofs, query.Limit = true, maxEventPayments
 	for event := (statement.Event{Closing: closing.Body}); ; event.Closing = nil {
 		page, failure := s.readPage(ctx, query)
 		if failure != nil {
@@ -142,6 +147,9 @@ func (s *accountStream) sendRange(ctx context.Context, period statement.Range) (
 
 // writeEvent gives only the last event of a range an ID, so that a client resumes at the start of a range.
 func (s *accountStream) writeEvent(ctx context.Context, event *statement.Event) (isOpen bool) {
+	if s.checkAccess(s.address, s.authorization) != nil {
+		return false
+	}
 	body, encryptionErr := statement.EncryptResponse(s.authorization, event)
 	data, encodingErr := json.Marshal(body)
 	idLine := ""

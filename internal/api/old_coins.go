@@ -38,7 +38,7 @@ func newSpendProofQueue() spendProofQueue {
 
 // resolveOldCoin completes a reply about a spent coin that this validator or the attestors have forgotten.
 // It returns the rival of a refused payment if the client may see it, and can then verify its receipt.
-// A rival is a row of the payer's history, so one to a third party is shown only for a void that the payer has signed.
+// A rival is a row of the payer's history, so one to a third party is shown only for a void that the payer has signed, and none to a replaced key.
 func (s *Server) resolveOldCoin(ctx context.Context, submitted *lane.Payment, input *submitInput, reply *gateway.Reply) (rival *payment.Rival) {
 	if epoch, isKnown := s.config.Backend.FindPayment(submitted.ID); isKnown {
 		reply.Outcome = newFinalOutcome(submitted.ID, epoch)
@@ -58,7 +58,7 @@ func (s *Server) resolveOldCoin(ctx context.Context, submitted *lane.Payment, in
 	case spend == submitted.Payment: // The index by ID is still being migrated.
 		reply.Outcome = newFinalOutcome(submitted.ID, epoch)
 		return nil
-	case spend.IsVoid() || spend.Payee == submitted.Payee || input.void != nil && input.void.Authority == payment.AuthorityPayer:
+	case (spend.IsVoid() || spend.Payee == submitted.Payee || input.void != nil && input.void.Authority == payment.AuthorityPayer) && s.hasPresentSigners(submitted, input.void):
 		rival = payment.NewRival(s.config.NetworkID, &spend)
 	case len(input.attestors) > 0:
 		reply.IsForgotten = false // A repeated request can get the attestations.

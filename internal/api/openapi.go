@@ -47,7 +47,7 @@ func newHumaConfig() huma.Config {
 	configuration := huma.DefaultConfig("Voltra validator API", "1")
 	configuration.CreateHooks, configuration.DocsPath, configuration.SchemasPath = nil, "", ""
 	configuration.AllowAdditionalPropertiesByDefault = true // Later versions can add fields to responses.
-	configuration.OnAddOperation = append(configuration.OnAddOperation, describeQuotedIntegers)
+	configuration.OnAddOperation = append(configuration.OnAddOperation, describeQuotedIntegers, describeReadAccess)
 	return configuration
 }
 

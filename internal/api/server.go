@@ -80,6 +80,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// HasMonitoringListener leaves the operators' routes to NewMonitoringServer.
 	HasMonitoringListener bool
+	// HasArchive means that SetArchive follows.
+	HasArchive bool
 }
 
 // Server is the http.Handler of the API.

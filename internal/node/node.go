@@ -223,6 +223,7 @@ func newNode(options Options, identity *Identity) (*node, error) {
 		Logger:         n.logger,
 
 		HasMonitoringListener: options.Config.Monitoring.ListenAddress != "",
+		HasArchive:            options.Config.Storage.ArchiveDirectory != "",
 	})
 	return n, nil
 }

@@ -104,27 +104,39 @@ func cutSigner(value string, defaultSigner payment.Address) (signer payment.Addr
 	return defaultSigner, value
 }
 
-// VerifyAuthorization checks that an Authorization header grants access to the history of account. An empty operatorToken matches nothing.
-// The caller must pass its response through EncryptResponse.
-func VerifyAuthorization(header, target string, account Account, operatorToken string, now time.Time) (err error) {
+// verifyCredential returns the key that may sign a request, which is nil for the operator, and the fields of that signature.
+func verifyCredential(header string, account Account, operatorToken string, now time.Time) (key []byte, rest string, err error) {
 	scheme, value, _ := strings.Cut(header, " ")
 	if strings.EqualFold(scheme, schemeOperator) {
 		if operatorToken == "" || subtle.ConstantTimeCompare([]byte(value), []byte(operatorToken)) != 1 {
-			return errors.New("the token is not this archive's operator token")
+			return nil, "", errors.New("the token is not this archive's operator token")
 		}
-		return nil
+		return nil, "", nil
 	}
 	signer, value := cutSigner(value, account.Address)
-	if !account.IsSigner(signer) {
-		return fmt.Errorf("the key %s is not the present key of account %s", signer, account.Address)
+	switch {
+	case !account.IsSigner(signer):
+		return nil, "", fmt.Errorf("the key %s is not the present key of account %s", signer, account.Address)
+	case strings.EqualFold(scheme, schemeGrant):
+		return verifyGrant(value, account, signer, now)
+	case !strings.EqualFold(scheme, schemeAccount):
+		return nil, "", errMalformedAuthorization
 	}
-	key := signer[:]
-	if strings.EqualFold(scheme, schemeGrant) {
-		if key, value, err = verifyGrant(value, account, signer, now); err != nil {
-			return err
-		}
-	} else if !strings.EqualFold(scheme, schemeAccount) {
-		return errMalformedAuthorization
+	return signer[:], value, nil
+}
+
+// CheckAccess checks that the key, grant or token of a header that has passed VerifyAuthorization still has access at now.
+func CheckAccess(header string, account Account, operatorToken string, now time.Time) error {
+	_, _, err := verifyCredential(header, account, operatorToken, now)
+	return err
+}
+
+// VerifyAuthorization checks that an Authorization header grants access to the history of account. An empty operatorToken matches nothing.
+// The caller must pass its response through EncryptResponse.
+func VerifyAuthorization(header, target string, account Account, operatorToken string, now time.Time) error {
+	key, value, err := verifyCredential(header, account, operatorToken, now)
+	if err != nil || isOperatorHeader(header) {
+		return err
 	}
 	expiryText, signatureText, _ := strings.Cut(value, ".")
 	signatureText, responseKey, _ := strings.Cut(signatureText, ".")

@@ -96,6 +96,39 @@ func (c *Client) UpdateChain(ctx context.Context, chain *trust.Chain) (*trust.Ch
 	return chain, updates, err
 }
 
+// updateAnchor adds to anchor the changes of the validators that the archive proves.
+func (c *Client) updateAnchor(ctx context.Context, anchor *trust.Anchor) error {
+	_, updates, err := c.UpdateChain(ctx, anchor.Chain)
+	for _, update := range updates {
+		next, err := anchor.ApplyUpdate(time.Now(), update)
+		if err != nil {
+			return err
+		}
+		*anchor = next
+	}
+	return err
+}
+
+// ResolvePeriod is the function of that name for validators that can change during its wait. It adds those of the period to anchor.
+func (c *Client) ResolvePeriod(ctx context.Context, anchor *trust.Anchor, address payment.Address, from, to Bound) (Period, error) {
+	if err := c.updateAnchor(ctx, anchor); err != nil {
+		return Period{}, err
+	}
+	for {
+		chain := anchor.Chain
+		period, err := ResolvePeriod(ctx, chain, c, address, from, to)
+		if err != nil && !errors.Is(err, trust.ErrUnknownConfiguration) {
+			return Period{}, err
+		}
+		if err := c.updateAnchor(ctx, anchor); err != nil {
+			return Period{}, err
+		}
+		if err == nil || anchor.Chain == chain {
+			return period, err
+		}
+	}
+}
+
 // FindCheckpoint implements PeriodSource.
 func (c *Client) FindCheckpoint(ctx context.Context, instant time.Time) (uint64, error) {
 	found, err := fetchJSON[CheckpointNumber](ctx, c, archivePath+"/checkpoints", url.Values{"time": {instant.UTC().Format(time.RFC3339Nano)}})
@@ -180,13 +213,13 @@ func (c *Client) sendRequest(ctx context.Context, target string) (response *http
 }
 
 func (c *Client) fetchBody(ctx context.Context, target string, decrypt decryptFunc) (status int, body []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+	ctx, timeout := startTransferTimeout(ctx)
+	defer timeout.cancelTransfer()
 	response, authorization, err := c.sendRequest(ctx, target)
 	if err != nil {
 		return 0, nil, err
 	}
-	body, err = io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	body, err = io.ReadAll(io.LimitReader(io.TeeReader(response.Body, timeout), maxResponseBytes))
 	if err == nil && response.StatusCode == http.StatusOK {
 		body, err = decrypt(authorization, body)
 	}

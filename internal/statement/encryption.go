@@ -59,7 +59,9 @@ func (a Authorization) DecryptResponse(body []byte) ([]byte, error) {
 		return body, nil
 	}
 	var response EncryptedResponse
-	_ = json.Unmarshal(body, &response) // Any other body leaves no ciphertext, which fails the decryption.
+	if err := json.Unmarshal(body, &response); err != nil {
+		return nil, fmt.Errorf("the response is incomplete or not that of an archive: %w", err)
+	}
 	return a.decryptBytes(response.Ciphertext)
 }
 

@@ -38,7 +38,12 @@ type Summary struct {
 	PaymentCount int             `json:"payment_count"`
 	// IsOpen is Period.IsOpen.
 	IsOpen bool `json:"open"`
+
+	closingHeader *ledger.Header
 }
+
+// GetClosingHeader returns the verified header of summary.Closing, which renews the trust periods (R22).
+func GetClosingHeader(summary *Summary) *ledger.Header { return summary.closingHeader }
 
 func newVerificationError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrVerification, fmt.Errorf(format, arguments...))
@@ -124,7 +129,7 @@ func (e *exporter) proveBalances(ctx context.Context, period Range) error {
 		}
 	}
 	e.summary.Opening, e.summary.Closing = newBalance(openingHeader, opening), newBalance(closingHeader, closing)
-	e.nextSequence = opening.NextSequence
+	e.summary.closingHeader, e.nextSequence = closingHeader, opening.NextSequence
 	return nil
 }
 

@@ -44,12 +44,8 @@ func readSegment(ctx context.Context, network *trust.Chain, source Source, addre
 }
 
 // ListNewest returns the checkpoints up to lastNumber that hold the newest minCount payments, or else all in the covered range of lastNumber.
-// The newest payment is first. A lastNumber of 0 selects the end of the archive.
-func (c *Client) ListNewest(ctx context.Context, getNetwork func() *trust.Chain, address payment.Address, lastNumber uint64, minCount int) (*Segment, error) {
-	coverage, err := c.GetCoverage(ctx)
-	if err != nil {
-		return nil, err
-	}
+// The newest payment is first. A lastNumber of 0 selects the end of coverage. network must have the validators of that checkpoint.
+func (c *Client) ListNewest(ctx context.Context, network *trust.Chain, coverage *Coverage, address payment.Address, lastNumber uint64, minCount int) (*Segment, error) {
 	period := Range{FirstCheckpoint: math.MaxUint64, LastCheckpoint: lastNumber}
 	for _, covered := range coverage.Ranges {
 		if lastNumber == 0 {
@@ -61,21 +57,37 @@ func (c *Client) ListNewest(ctx context.Context, getNetwork func() *trust.Chain,
 	if period.FirstCheckpoint > period.LastCheckpoint {
 		return nil, fmt.Errorf("%w: checkpoint %d; %s", ErrNotCovered, lastNumber, coverage)
 	}
-	// This page is unproven, and only selects the first checkpoint.
-	page, err := fetchJSON[Page](ctx, c, getAccountPath(address, "payments"), url.Values{
-		"from": {formatInteger(period.FirstCheckpoint)}, "to": {formatInteger(period.LastCheckpoint)}, "limit": {strconv.Itoa(minCount)}, "order": {"desc"}, "voids": {"true"},
-	})
-	if err != nil {
+	var err error
+	if period.FirstCheckpoint, err = c.selectFirstCheckpoint(ctx, address, period, minCount); err != nil {
 		return nil, err
 	}
-	if count := len(page.Payments); page.NextCursor != "" && count > 0 {
-		period.FirstCheckpoint = min(max(page.Payments[count-1].Checkpoint, 1), period.LastCheckpoint)
-	}
-	segment, err := readSegment(ctx, getNetwork(), c, address, period)
+	segment, err := readSegment(ctx, network, c, address, period)
 	if err == nil {
 		slices.Reverse(segment.Payments)
 	}
 	return segment, err
+}
+
+// selectFirstCheckpoint returns the unproven start of the newest minCount payments in period. That is the start of period
+// unless an earlier payment remains, because the account can be missing from the snapshot before its first payment.
+func (c *Client) selectFirstCheckpoint(ctx context.Context, address payment.Address, period Range, minCount int) (uint64, error) {
+	fetchNewest := func(lastNumber uint64, count int) (*Page, error) {
+		return fetchJSON[Page](ctx, c, getAccountPath(address, "payments"), url.Values{
+			"from": {formatInteger(period.FirstCheckpoint)}, "to": {formatInteger(lastNumber)}, "limit": {strconv.Itoa(count)}, "order": {"desc"}, "voids": {"true"},
+		})
+	}
+	page, err := fetchNewest(period.LastCheckpoint, minCount)
+	if err != nil || page.NextCursor == "" || len(page.Payments) == 0 {
+		return period.FirstCheckpoint, err
+	}
+	number := min(page.Payments[len(page.Payments)-1].Checkpoint, period.LastCheckpoint)
+	if number <= period.FirstCheckpoint {
+		return period.FirstCheckpoint, nil
+	}
+	if page, err = fetchNewest(number-1, 1); err != nil || len(page.Payments) == 0 {
+		return period.FirstCheckpoint, err
+	}
+	return number, nil
 }
 
 // ErrNoAccount is an archive's unproven claim that an address has no account.

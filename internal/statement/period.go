@@ -61,7 +61,7 @@ func newTimeBound(instant time.Time) Bound {
 // Period is the checkpoints of a statement. If it has none, LastCheckpoint is FirstCheckpoint-1.
 type Period struct {
 	Range
-	// IsOpen means that the period has not ended, so LastCheckpoint is the latest certified checkpoint.
+	// IsOpen means that no time floor proves the end of the period, so checkpoints after LastCheckpoint can still belong to it.
 	IsOpen bool
 }
 
@@ -152,7 +152,7 @@ func (r *periodResolver) verifyLaterTimes(ctx context.Context, first *ledger.Hea
 	return nil
 }
 
-// findLastCheckpoint returns the last checkpoint before end, or the latest one if end is zero or in the future.
+// findLastCheckpoint returns the last checkpoint before end, or the latest one if end is zero. The period is open until a time floor has reached end.
 func (r *periodResolver) findLastCheckpoint(ctx context.Context, end time.Time) (number uint64, isOpen bool, err error) {
 	minTime := time.Now()
 	hasEnded := !end.IsZero() && end.Before(minTime)
@@ -163,11 +163,11 @@ func (r *periodResolver) findLastCheckpoint(ctx context.Context, end time.Time) 
 	if err != nil {
 		return 0, false, err
 	}
-	if r.lastNumber = latest.Number; end.IsZero() || getTimeFloor(latest).Before(end) {
+	if r.lastNumber = latest.Number; end.IsZero() || GetCheckpointTime(latest).Before(end) {
 		return latest.Number, true, nil
 	}
 	next, err := r.findFirstCheckpoint(ctx, end)
-	return next - 1, false, err
+	return next - 1, getTimeFloor(latest).Before(end), err
 }
 
 // waitForCheckpoint returns the header of the latest covered checkpoint, once its time floor is not before minTime.

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// StreamLifetime is the time after which a stream ends, so that its authorization is checked again.
+	// StreamLifetime is the time after which a stream ends, so that a follower changes to its next archive.
 	StreamLifetime = maxSignatureLifetime / 2
 	// IdleEventInterval is the time after which a stream proves that the account has had no payment.
 	IdleEventInterval = requestTimeout / 3
@@ -55,15 +55,13 @@ func (s *eventSource) ListPayments(_ context.Context, _ payment.Address, _ Range
 }
 
 // Follow passes handleSegment the consecutive segments after checkpoint afterNumber, until the stream ends. It returns nil after StreamLifetime.
-func (c *Client) Follow(ctx context.Context, network *trust.Chain, address payment.Address, afterNumber uint64, handleSegment func(*Segment) error) error {
+func (c *Client) Follow(ctx context.Context, getNetwork func() *trust.Chain, address payment.Address, afterNumber uint64, handleSegment func(*Segment) error) error {
 	opening, err := c.ProveBalance(ctx, address, afterNumber)
 	if err != nil {
 		return err
 	}
-	streamContext, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(requestTimeout, func() { cancel(fmt.Errorf("the archive has sent no event for %s", requestTimeout)) })
-	defer timer.Stop()
+	streamContext, timeout := startTransferTimeout(ctx)
+	defer timeout.cancelTransfer()
 	target := fmt.Sprintf("%s?from=%d", getAccountPath(address, "events"), afterNumber+1)
 	response, authorization, err := c.sendRequest(streamContext, target)
 	if err != nil {
@@ -74,11 +72,12 @@ func (c *Client) Follow(ctx context.Context, network *trust.Chain, address payme
 		body, _ := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes)) // A failure leaves only the status.
 		return newResponseError(c.baseURL+target, response.StatusCode, body)
 	}
-	lines := bufio.NewScanner(response.Body)
+	lines := bufio.NewScanner(io.TeeReader(response.Body, timeout))
 	lines.Buffer(nil, maxResponseBytes)
+	lines.Split(scanWholeLine)
 	readEvent := func() (*Event, error) {
-		timer.Reset(requestTimeout)
-		defer timer.Stop()
+		timeout.beginMessage()
+		defer timeout.timer.Stop()
 		return scanEvent(lines, authorization)
 	}
 	for end := time.Now().Add(StreamLifetime); time.Now().Before(end); {
@@ -91,7 +90,7 @@ func (c *Client) Follow(ctx context.Context, network *trust.Chain, address payme
 		if first.Closing == nil || first.LastCheckpoint <= afterNumber {
 			return newVerificationError("an event that ends at checkpoint %d starts no range after checkpoint %d", first.LastCheckpoint, afterNumber)
 		}
-		segment, err := readSegment(ctx, network, &eventSource{readEvent, first, opening}, address, Range{afterNumber + 1, first.LastCheckpoint})
+		segment, err := readSegment(ctx, getNetwork(), &eventSource{readEvent, first, opening}, address, Range{afterNumber + 1, first.LastCheckpoint})
 		if errors.Is(err, ErrNoAccount) && len(opening.Proof) == 0 { // The first proof of the account covers these checkpoints too.
 			continue
 		} else if err != nil {
@@ -103,6 +102,11 @@ func (c *Client) Follow(ctx context.Context, network *trust.Chain, address payme
 		opening, afterNumber = first.Closing, first.LastCheckpoint
 	}
 	return nil
+}
+
+// scanWholeLine is bufio.ScanLines without the incomplete line of an interrupted stream.
+func scanWholeLine(data []byte, _ bool) (advance int, token []byte, err error) {
+	return bufio.ScanLines(data, false)
 }
 
 // scanEvent reads up to the next data line, because an archive writes each event as one.

@@ -96,3 +96,14 @@ func TestSlowClocksLetNoArchiveDelayTheStartOfAPeriod(t *testing.T) {
 	_, err := ResolvePeriod(t.Context(), trust.NewChain(source.chain.Genesis), source, payment.Address{}, Bound{Time: now.Add(-5 * time.Hour)}, Bound{Number: source.foundNumber})
 	require.ErrorContains(t, err, "is not the first at or after")
 }
+
+// KB1751: the export starts before the end by the device's clock, and the newest checkpoint is after the end while its time floor is not.
+func TestOpenPeriodHasNoCheckpointAfterItsEnd(t *testing.T) {
+	source, end := newHeaderSource(t), time.Now().Add(20*time.Second)
+	expected := source.appendCheckpoint(end.Add(-time.Hour-time.Second), time.Hour)
+	source.foundNumber = source.appendCheckpoint(end.Add(-time.Hour+time.Second), time.Hour)
+	source.appendCheckpoint(end.Add(-time.Hour+3*time.Second), time.Hour)
+	period, err := ResolvePeriod(t.Context(), trust.NewChain(source.chain.Genesis), source, payment.Address{}, Bound{}, Bound{Time: end})
+	require.NoError(t, err)
+	require.Equal(t, Period{Range: Range{FirstCheckpoint: 1, LastCheckpoint: expected}, IsOpen: true}, period)
+}

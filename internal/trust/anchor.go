@@ -30,6 +30,7 @@ type Anchor struct {
 	*Chain
 	ConfirmedAt time.Time
 	// loadedMillis is when the user supplied the genesis. CertificatePeriod starts no earlier, because the first updates can be older.
+	// RecordHeader corrects a value from a wrong clock.
 	loadedMillis uint64
 	// nextHeaderNumber exceeds the numbers of the headers that have confirmed the chain, so one with a future time confirms it only once.
 	nextHeaderNumber uint64
@@ -45,9 +46,14 @@ func (a Anchor) AcceptsAttestations(now time.Time) bool {
 	return now.Sub(a.ConfirmedAt) <= AttestationPeriod
 }
 
+// lacksLoadTime reports whether the device's clock has preceded the genesis at the load and at every header since.
+func (a Anchor) lacksLoadTime() bool {
+	return a.nextHeaderNumber == 0 && a.loadedMillis < a.GenesisTimeMillis
+}
+
 // CheckExpiry returns ErrExpired after CertificatePeriod. The genesis alone does not expire, because loading it again would renew it.
 func (a Anchor) CheckExpiry(now time.Time) error {
-	if a.latest.Number > 0 && min(now.Sub(a.ConfirmedAt), now.Sub(time.UnixMilli(int64(a.loadedMillis)))) > CertificatePeriod {
+	if a.latest.Number > 0 && !a.lacksLoadTime() && min(now.Sub(a.ConfirmedAt), now.Sub(time.UnixMilli(int64(a.loadedMillis)))) > CertificatePeriod {
 		return fmt.Errorf("%w (configuration %d, confirmed at %s)", ErrExpired, a.latest.Number, a.ConfirmedAt.UTC().Format(time.RFC3339))
 	}
 	return nil
@@ -58,10 +64,18 @@ func (a Anchor) RecordHeader(now time.Time, header *ledger.Header) (Anchor, erro
 	if err := a.CheckExpiry(now); err != nil {
 		return a, err
 	}
-	headerTime := time.UnixMilli(int64(min(header.TimeMillis, uint64(now.UnixMilli()))))
+	nowMillis := uint64(now.UnixMilli())
+	if a.lacksLoadTime() {
+		a.loadedMillis = nowMillis
+	}
+	headerTime := time.UnixMilli(int64(min(header.TimeMillis, nowMillis)))
 	isOfLatest := header.Number+2 >= a.latest.FirstEpoch
 	if isOfLatest && header.Number >= a.nextHeaderNumber && headerTime.After(a.ConfirmedAt) {
-		a.ConfirmedAt, a.nextHeaderNumber = headerTime, header.Number+1
+		a.ConfirmedAt, a.nextHeaderNumber, a.loadedMillis = headerTime, header.Number+1, min(a.loadedMillis, nowMillis)
+	}
+	// A time floor is never ahead of the real time (R11), so a later one proves that the clock is slow.
+	if floorMillis := header.GetTimeFloorMillis(1); isOfLatest && floorMillis > nowMillis && !a.lacksLoadTime() {
+		a.loadedMillis = max(a.loadedMillis, floorMillis)
 	}
 	return a, nil
 }

@@ -80,3 +80,44 @@ func TestNewTerminalFollowsChangesOlderThanTheTrustPeriod(t *testing.T) {
 	require.False(t, anchor.AcceptsAttestations(now))
 	require.ErrorIs(t, anchor.CheckExpiry(now.Add(CertificatePeriod+time.Second)), ErrExpired)
 }
+
+// KB1518: the device's clock is wrong while it loads the genesis and verifies its first header, and is then corrected.
+func TestCorrectedClockRestoresTheCertificatePeriod(t *testing.T) {
+	const day = 24 * time.Hour
+	now := startTime.Add(500 * day)
+	for name, test := range map[string]struct{ firstClock, floor time.Time }{
+		"before the genesis, with a lagging floor": {startTime.Add(-9000 * day), startTime},
+		"after the genesis":                        {startTime.Add(day), now},
+		"ahead":                                    {now.Add(9000 * day), now},
+	} {
+		network, _ := newChangedAnchor(t)
+		header := &ledger.Header{Number: network.GetLatest().FirstEpoch, UpgradeNumber: 1, TimeMillis: uint64(now.UnixMilli()), TimeFloorMillis: uint64(test.floor.UnixMilli())}
+		anchor, err := NewAnchor(NewChain(network.Genesis), test.firstClock).ApplyUpdate(test.firstClock, buildUpdate(network, 0))
+		require.NoError(t, err, name)
+		anchor, err = anchor.RecordHeader(test.firstClock, header)
+		require.NoError(t, err, name)
+		anchor, err = anchor.DecodeAnchor(anchor.Encode())
+		require.NoError(t, err, name)
+		header.Number, header.TimeMillis = header.Number+1, header.TimeMillis+2000
+		anchor, err = anchor.RecordHeader(now.Add(2*time.Second), header)
+		require.NoError(t, err, name)
+		require.True(t, anchor.AcceptsAttestations(now), name)
+		require.ErrorIs(t, anchor.CheckExpiry(now.Add(CertificatePeriod+day)), ErrExpired, name)
+	}
+}
+
+// An earlier release has stored such a state: it has kept a load time before the genesis, and has confirmed the chain later.
+func TestConfirmedAnchorExpiresDespiteAWrongLoadTime(t *testing.T) {
+	_, anchor := newChangedAnchor(t)
+	anchor.loadedMillis, anchor.nextHeaderNumber = 0, 1
+	require.ErrorIs(t, anchor.CheckExpiry(startTime.Add(CertificatePeriod+time.Second)), ErrExpired)
+}
+
+func TestFutureHeaderTimeExtendsNoCertificatePeriod(t *testing.T) {
+	network, anchor := newChangedAnchor(t)
+	anchor, err := anchor.RecordHeader(startTime, &ledger.Header{
+		Number: network.GetLatest().FirstEpoch, UpgradeNumber: 1, TimeMillis: uint64(startTime.Add(CertificatePeriod).UnixMilli()), TimeFloorMillis: uint64(startTime.UnixMilli()),
+	})
+	require.NoError(t, err)
+	require.ErrorIs(t, anchor.CheckExpiry(startTime.Add(CertificatePeriod+time.Second)), ErrExpired)
+}

@@ -9,7 +9,8 @@ import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
 import { OutcomeUnknownError } from "./errors.js";
 import type { Fare } from "./fare_reader.js";
 import type { Checkpoint } from "./header.js";
-import { ArchiveReader, MAX_HISTORY_COUNT, followHistory } from "./history.js";
+import { ArchiveReader, MAX_HISTORY_COUNT } from "./history.js";
+import { type FollowOptions, followHistory } from "./history_follower.js";
 import type { History } from "./history_proof.js";
 import { runWithTimeout } from "./http.js";
 import type { Network } from "./network.js";
@@ -241,11 +242,12 @@ export class Client {
   /**
    * Passes onHistory the payments after afterCheckpoint, oldest first and each once, and awaits its result. Store closing.checkpoint with their
    * effects, and resume from it. It uses the archives in turn, outlasts their outages, and resolves when signal aborts. It throws the
-   * error of onHistory, or an AggregateError if each gateway has refused the request or sent a false proof twice in a row.
+   * error of onHistory, a HistoryReplacedError, or an AggregateError. That is if each gateway has refused the request or sent a false proof twice in a row,
+   * or if an archive has denied the access twice in a row and no gateway has accepted it since. After a restart, compare opening.snapshotRoot with the stored closing one.
    */
-  async followPayments(access: ReadAccess, afterCheckpoint: number, onHistory: (history: History) => unknown, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
+  async followPayments(access: ReadAccess, afterCheckpoint: number, onHistory: (history: History) => unknown, options: FollowOptions = {}): Promise<void> {
     if (!Number.isSafeInteger(afterCheckpoint) || afterCheckpoint < 0) throw new RangeError("afterCheckpoint must be an integer of at least 0");
-    return followHistory(this.#context.updater, [...this.#context.ranking.gateways], access, afterCheckpoint, onHistory, signal);
+    return followHistory(this.#context.updater, [...this.#context.ranking.gateways], access, afterCheckpoint, onHistory, options);
   }
 
   /** Returns the newest certified checkpoint, verified. */

@@ -13,6 +13,7 @@ import { parseUint64 } from "./values.js";
 export interface HistoryBalance {
   checkpoint: number;
   timeMillis: number;
+  snapshotRoot: string;
   balance: bigint;
   nextSequence: bigint;
 }
@@ -59,12 +60,13 @@ async function verifyCertifiedHeader(network: Network, { header: text, certifica
 
 async function verifyBalances(network: Network, address: string, [openingNumber, closingNumber]: [number, number], openingProof: BalanceProof, closingProof: BalanceProof) {
   const [openingHeader, closingHeader] = [await verifyCertifiedHeader(network, openingProof, openingNumber), await verifyCertifiedHeader(network, closingProof, closingNumber)];
+  network.recordHeader(closingHeader);
   const { index, ...closing } = await verifyAccountProof(closingHeader, address, decodeBase64(closingProof.proof ?? ""));
   // Indexes are permanent, so an index beyond the opening snapshot proves that the account did not exist in it.
   const { balance, nextSequence } = index < openingHeader.accountCount ? await verifyAccountProof(openingHeader, address, decodeBase64(openingProof.proof ?? "")) : { balance: 0n, nextSequence: 0n };
   return {
-    opening: { balance, nextSequence, checkpoint: openingNumber, timeMillis: openingHeader.timeMillis },
-    closing: { ...closing, checkpoint: closingNumber, timeMillis: closingHeader.timeMillis },
+    opening: { balance, nextSequence, checkpoint: openingNumber, timeMillis: openingHeader.timeMillis, snapshotRoot: openingHeader.checkpoint.snapshotRoot },
+    closing: { ...closing, checkpoint: closingNumber, timeMillis: closingHeader.timeMillis, snapshotRoot: closingHeader.checkpoint.snapshotRoot },
   };
 }
 

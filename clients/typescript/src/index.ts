@@ -5,6 +5,7 @@ export { Client, type ClientOptions, type WaitOptions } from "./client.js";
 export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError, RefusedError, RepeatError, SaleMismatchError, TrustExpiredError, WalletDeclinedError } from "./errors.js";
 export { type Fare, FareReader, type FareReaderOptions, VoucherRejectedError } from "./fare_reader.js";
 export type { Checkpoint } from "./header.js";
+export { type FollowOptions, HistoryReplacedError } from "./history_follower.js";
 export type { History, HistoryBalance, HistoryEntry } from "./history_proof.js";
 export { KeyRecordedError, RecoveryIgnoredError, RecoveryUnfundedError } from "./key_records.js";
 export { type Genesis, Network } from "./network.js";

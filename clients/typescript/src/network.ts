@@ -27,7 +27,7 @@ interface Anchor {
   confirmedMillis: number;
   /** Exceeds the numbers of the headers that have confirmed the chain, so one with a future time confirms it only once. */
   nextHeaderNumber: number;
-  /** When the user supplied the genesis. CERTIFICATE_PERIOD_DAYS start no earlier, because the first updates can be older. */
+  /** When the user supplied the genesis. CERTIFICATE_PERIOD_DAYS start no earlier, because the first updates can be older. recordHeader corrects a value from a wrong clock. */
   loadedMillis: number;
 }
 
@@ -43,6 +43,7 @@ const STATE_DOMAIN = encodeText("voltra/network-state/1");
 export class Network {
   readonly id: string;
   readonly #genesisChain: Chain;
+  readonly #genesisMillis: number;
   readonly #minFirstDeposit: string | undefined;
   #anchor: Anchor;
 
@@ -55,6 +56,7 @@ export class Network {
     const rules = { validatorCount: genesis.validators.length, quorum: genesis.parameters?.quorum, thresholds: genesis.attestation_thresholds, encoded: new Uint8Array() };
     const changedKeys: Step["changedKeys"] = genesis.validators.map((validator, index) => [index, decodeHex(validator.public_key, 32, "public_key")]);
     this.id = encodeHex(id);
+    this.#genesisMillis = genesis.time_ms ?? 0;
     this.#minFirstDeposit = genesis.min_first_deposit;
     this.#genesisChain = new Chain(id, [{ rules, firstEpoch: 0, detailsHash: ZERO_HASH, changedKeys }]);
     this.#anchor = { chain: this.#genesisChain, confirmedMillis: genesis.time_ms || Date.now(), nextHeaderNumber: 0, loadedMillis: Date.now() };
@@ -134,18 +136,27 @@ export class Network {
 
   /** @internal The genesis alone does not expire. */
   checkExpiry(): void {
-    if (this.configurationNumber > 0 && Date.now() - Math.max(this.#anchor.confirmedMillis, this.#anchor.loadedMillis) > CERTIFICATE_PERIOD_DAYS * DAY_MILLIS) {
+    if (this.configurationNumber > 0 && !this.#lacksLoadTime() && Date.now() - Math.max(this.#anchor.confirmedMillis, this.#anchor.loadedMillis) > CERTIFICATE_PERIOD_DAYS * DAY_MILLIS) {
       throw new TrustExpiredError("the trust period of the known validators is over; check the clock of this device, or load a newer network state from a source that you trust");
     }
   }
 
   /** @internal Renews the trust periods by a verified header. */
-  recordHeader({ checkpoint: { number }, timeMillis }: Header): void {
+  recordHeader({ checkpoint: { number }, timeMillis, timeFloorMillis }: Header): void {
     this.checkExpiry();
-    const { chain, confirmedMillis, nextHeaderNumber } = this.#anchor;
-    const headerMillis = Math.min(timeMillis, Date.now());
-    if (number + 2 >= chain.latest.firstEpoch && number >= nextHeaderNumber && headerMillis > confirmedMillis) {
-      this.#anchor = { ...this.#anchor, confirmedMillis: headerMillis, nextHeaderNumber: number + 1 };
+    const [anchor, nowMillis] = [this.#anchor, Date.now()];
+    if (this.#lacksLoadTime()) anchor.loadedMillis = nowMillis;
+    if (number + 2 < anchor.chain.latest.firstEpoch) return;
+    const headerMillis = Math.min(timeMillis, nowMillis);
+    if (number >= anchor.nextHeaderNumber && headerMillis > anchor.confirmedMillis) {
+      [anchor.confirmedMillis, anchor.nextHeaderNumber, anchor.loadedMillis] = [headerMillis, number + 1, Math.min(anchor.loadedMillis, nowMillis)];
     }
+    // A time floor is never ahead of the real time, so a later one proves that the clock is slow.
+    if (timeFloorMillis > nowMillis && !this.#lacksLoadTime()) anchor.loadedMillis = Math.max(anchor.loadedMillis, timeFloorMillis);
+  }
+
+  /** Reports whether the device's clock has preceded the genesis at the load and at every header since. */
+  #lacksLoadTime(): boolean {
+    return this.#anchor.nextHeaderNumber === 0 && this.#anchor.loadedMillis < this.#genesisMillis;
   }
 }

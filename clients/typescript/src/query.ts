@@ -106,7 +106,7 @@ export async function queryReceipt(gateways: readonly string[], networkCheck: Ne
     const transferMillis = updater.link.getTransferMillis(updater.network.chain.latest.quorum);
     const download = async () => {
       const body = await runWithTimeout(Math.max(RECEIPT_TIMEOUT_MILLIS, transferMillis), signal, (requestSignal) => updater.fetchCertified(gateway, `/v1/payments/${paymentId}/receipt`, requestSignal));
-      await verifyInclusion(updater.network, paymentId, body as unknown as Receipt);
+      updater.network.recordHeader(await verifyInclusion(updater.network, paymentId, body as unknown as Receipt));
       return body as unknown as Receipt;
     };
     return transferMillis > 0 ? updater.link.runInTurn(transferMillis, signal, download) : download();

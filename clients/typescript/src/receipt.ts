@@ -31,7 +31,7 @@ export async function checkPath(header: Header, paymentId: string, coin: bigint 
   requireThat(root !== undefined && encodeHex(root) === header.paymentsRoot, "path does not lead from the payment to the payments root");
 }
 
-async function checkInclusion(network: Network, paymentId: string, receipt: Receipt, lastEpoch: number): Promise<void> {
+async function checkInclusion(network: Network, paymentId: string, receipt: Receipt, lastEpoch: number): Promise<Header> {
   requireThat(receipt.payment_id === paymentId, "it names another payment");
   const header = await decodeHeader(network, receipt.header);
   requireThat(header.checkpoint.number === receipt.epoch, `header has the number ${header.checkpoint.number}, which is not the epoch of the receipt`);
@@ -39,12 +39,13 @@ async function checkInclusion(network: Network, paymentId: string, receipt: Rece
   requireThat(!isRetired || receipt.epoch + MAX_LIFETIME_EPOCHS >= lastEpoch, `earlier validators have certified epoch ${receipt.epoch}, which precedes the request with last_epoch ${lastEpoch}`);
   await checkPath(header, paymentId, receipt.sequence === undefined ? undefined : parseUint64(receipt.sequence, "sequence"), receipt);
   await network.chain.verifyHeader(header, decodeBase64(receipt.certificate));
+  return header;
 }
 
-/** Throws an InvalidReceiptError unless receipt proves that the payment is final. lastEpoch is that of the sale. */
-export async function verifyInclusion(network: Network, paymentId: string, receipt: Receipt, lastEpoch = 0): Promise<void> {
+/** Returns the certified header. It throws an InvalidReceiptError unless receipt proves that the payment is final. lastEpoch is that of the sale. */
+export async function verifyInclusion(network: Network, paymentId: string, receipt: Receipt, lastEpoch = 0): Promise<Header> {
   try {
-    await checkInclusion(network, paymentId, receipt, lastEpoch);
+    return await checkInclusion(network, paymentId, receipt, lastEpoch);
   } catch (error) {
     throw new InvalidReceiptError(`the receipt does not prove payment ${paymentId}: ${(error as Error).message}`, { cause: error });
   }

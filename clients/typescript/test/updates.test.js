@@ -118,3 +118,23 @@ test("400 liars and one revoked key meet no threshold of 2,000 validators", asyn
   const verifyAttestors = (validators) => network.verifyAttestations(order, claim, validators.map((validator) => ({ ...attestation, validator })));
   assert.deepEqual([await verifyAttestors(order.slice(77, 478)), await verifyAttestors(order.slice(76, 160))], [false, true]);
 });
+
+test("a corrected clock restores the trust period (KB1518)", async (context) => {
+  let clockMillis;
+  context.mock.method(Date, "now", () => clockMillis);
+  const nowMillis = time_ms + 500 * DAY_MILLIS;
+  for (const [firstClockMillis, timeFloorMillis] of [[time_ms - 9000 * DAY_MILLIS, time_ms], [time_ms + DAY_MILLIS, nowMillis], [nowMillis + 9000 * DAY_MILLIS, nowMillis]]) {
+    clockMillis = firstClockMillis;
+    const first = new voltra.Network(genesis);
+    await first.applyUpdate(decodeBase64(updates[0].update));
+    const number = first.chain.latest.firstEpoch;
+    first.recordHeader({ checkpoint: { number }, timeMillis: nowMillis, timeFloorMillis });
+    clockMillis = nowMillis + 2000;
+    const restored = new voltra.Network(genesis);
+    await restored.restoreState(await first.encodeState());
+    restored.recordHeader({ checkpoint: { number: number + 1 }, timeMillis: clockMillis, timeFloorMillis });
+    assert.ok(restored.acceptsAttestations());
+    clockMillis += 401 * DAY_MILLIS;
+    assert.throws(() => restored.checkExpiry(), voltra.TrustExpiredError);
+  }
+});

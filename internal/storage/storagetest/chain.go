@@ -154,8 +154,13 @@ func (c *Chain) Reseed(seed uint64) { c.random = rand.New(rand.NewPCG(seed, 0)) 
 // AppendCheckpoint extends the chain by one checkpoint, 2 s after the last one.
 func (c *Chain) AppendCheckpoint(t testing.TB, operations ...[]byte) {
 	t.Helper()
+	c.appendBundle(t, c.drawPayments(), operations...)
+}
+
+func (c *Chain) appendBundle(t testing.TB, payments []lane.Payment, operations ...[]byte) {
+	t.Helper()
 	previous, governed := c.State.GetHeader(), c.State.GetGovernance()
-	encoded, err := EncodeBundle(c.Genesis, governed.Current, c.Keyrings, previous, c.drawPayments(), operations...)
+	encoded, err := EncodeBundle(c.Genesis, governed.Current, c.Keyrings, previous, payments, operations...)
 	require.NoError(t, err)
 	bundle, transition := c.executeBundle(t, c.State, encoded)
 	if c.State.Commit(transition); transition.Header.Number == previous.BoundaryNumber {

@@ -82,3 +82,12 @@ test("a page that omits, repeats or changes a payment fails verification", async
   await assert.rejects(verifyRows([0, 0, 1, 2]), /repeated/);
   await assert.rejects(verifyRows([0, 1, 2], { reference: "00".repeat(16) }), /path/);
 });
+
+test("a list and a receipt renew the trust periods (KB1753)", async (context) => {
+  const { paymentId } = await submitPayment(customer, shop, 1n);
+  const { mock } = context.mock.method(network, "recordHeader");
+  const hasRecorded = (number) => mock.calls.some(({ arguments: [header] }) => header.checkpoint.number === number);
+  assert.ok(hasRecorded((await client.listPayments(ReadAccess.useKey(network, shop), options)).closing.checkpoint));
+  mock.resetCalls();
+  assert.ok(hasRecorded((await client.fetchReceipt(paymentId, options)).epoch));
+});

@@ -7,7 +7,8 @@ import { decodeHex, encodeHex } from "./bytes.js";
 import { runCertifiedCall } from "./certified_call.js";
 import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
 import { OutcomeUnknownError } from "./errors.js";
-import { ArchiveReader, MAX_HISTORY_COUNT, followHistory } from "./history.js";
+import { ArchiveReader, MAX_HISTORY_COUNT } from "./history.js";
+import { followHistory } from "./history_follower.js";
 import { runWithTimeout } from "./http.js";
 import { checkSale, computePaymentId } from "./payment.js";
 import { LinkMeter, MAX_SMALL_VALIDATOR_COUNT } from "./slow_link.js";
@@ -142,10 +143,10 @@ export class Client {
             throw new RangeError("lastCheckpoint must be an integer of at least 1");
         return this.#createReader(options).queryGateways(async (gateway, signal) => ({ value: await new ArchiveReader(this.#context.updater, gateway, access, signal).listNewest(lastCheckpoint, count), rank: Infinity }));
     }
-    async followPayments(access, afterCheckpoint, onHistory, { signal } = {}) {
+    async followPayments(access, afterCheckpoint, onHistory, options = {}) {
         if (!Number.isSafeInteger(afterCheckpoint) || afterCheckpoint < 0)
             throw new RangeError("afterCheckpoint must be an integer of at least 0");
-        return followHistory(this.#context.updater, [...this.#context.ranking.gateways], access, afterCheckpoint, onHistory, signal);
+        return followHistory(this.#context.updater, [...this.#context.ranking.gateways], access, afterCheckpoint, onHistory, options);
     }
     async getLatestCheckpoint(options = {}) {
         return (await this.#createReader(options).getHeader()).checkpoint;

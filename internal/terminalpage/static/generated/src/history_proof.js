@@ -15,11 +15,12 @@ async function verifyCertifiedHeader(network, { header: text, certificate }, num
 }
 async function verifyBalances(network, address, [openingNumber, closingNumber], openingProof, closingProof) {
     const [openingHeader, closingHeader] = [await verifyCertifiedHeader(network, openingProof, openingNumber), await verifyCertifiedHeader(network, closingProof, closingNumber)];
+    network.recordHeader(closingHeader);
     const { index, ...closing } = await verifyAccountProof(closingHeader, address, decodeBase64(closingProof.proof ?? ""));
     const { balance, nextSequence } = index < openingHeader.accountCount ? await verifyAccountProof(openingHeader, address, decodeBase64(openingProof.proof ?? "")) : { balance: 0n, nextSequence: 0n };
     return {
-        opening: { balance, nextSequence, checkpoint: openingNumber, timeMillis: openingHeader.timeMillis },
-        closing: { ...closing, checkpoint: closingNumber, timeMillis: closingHeader.timeMillis },
+        opening: { balance, nextSequence, checkpoint: openingNumber, timeMillis: openingHeader.timeMillis, snapshotRoot: openingHeader.checkpoint.snapshotRoot },
+        closing: { ...closing, checkpoint: closingNumber, timeMillis: closingHeader.timeMillis, snapshotRoot: closingHeader.checkpoint.snapshotRoot },
     };
 }
 async function verifyEntry(network, row, header) {

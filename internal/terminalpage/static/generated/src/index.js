@@ -2,6 +2,7 @@ export { decodeAddress, encodeAddress } from "./address.js";
 export { Client } from "./client.js";
 export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError, RefusedError, RepeatError, SaleMismatchError, TrustExpiredError, WalletDeclinedError } from "./errors.js";
 export { FareReader, VoucherRejectedError } from "./fare_reader.js";
+export { HistoryReplacedError } from "./history_follower.js";
 export { KeyRecordedError, RecoveryIgnoredError, RecoveryUnfundedError } from "./key_records.js";
 export { Network } from "./network.js";
 export { Key, computePaymentId, createReference, encodePayment, formatPayment, parsePayment, } from "./payment.js";

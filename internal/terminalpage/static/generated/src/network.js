@@ -12,6 +12,7 @@ const STATE_DOMAIN = encodeText("voltra/network-state/1");
 export class Network {
     id;
     #genesisChain;
+    #genesisMillis;
     #minFirstDeposit;
     #anchor;
     constructor(genesis) {
@@ -23,6 +24,7 @@ export class Network {
         const rules = { validatorCount: genesis.validators.length, quorum: genesis.parameters?.quorum, thresholds: genesis.attestation_thresholds, encoded: new Uint8Array() };
         const changedKeys = genesis.validators.map((validator, index) => [index, decodeHex(validator.public_key, 32, "public_key")]);
         this.id = encodeHex(id);
+        this.#genesisMillis = genesis.time_ms ?? 0;
         this.#minFirstDeposit = genesis.min_first_deposit;
         this.#genesisChain = new Chain(id, [{ rules, firstEpoch: 0, detailsHash: ZERO_HASH, changedKeys }]);
         this.#anchor = { chain: this.#genesisChain, confirmedMillis: genesis.time_ms || Date.now(), nextHeaderNumber: 0, loadedMillis: Date.now() };
@@ -79,16 +81,25 @@ export class Network {
         return Date.now() - this.#anchor.confirmedMillis <= ATTESTATION_PERIOD_DAYS * DAY_MILLIS;
     }
     checkExpiry() {
-        if (this.configurationNumber > 0 && Date.now() - Math.max(this.#anchor.confirmedMillis, this.#anchor.loadedMillis) > CERTIFICATE_PERIOD_DAYS * DAY_MILLIS) {
+        if (this.configurationNumber > 0 && !this.#lacksLoadTime() && Date.now() - Math.max(this.#anchor.confirmedMillis, this.#anchor.loadedMillis) > CERTIFICATE_PERIOD_DAYS * DAY_MILLIS) {
             throw new TrustExpiredError("the trust period of the known validators is over; check the clock of this device, or load a newer network state from a source that you trust");
         }
     }
-    recordHeader({ checkpoint: { number }, timeMillis }) {
+    recordHeader({ checkpoint: { number }, timeMillis, timeFloorMillis }) {
         this.checkExpiry();
-        const { chain, confirmedMillis, nextHeaderNumber } = this.#anchor;
-        const headerMillis = Math.min(timeMillis, Date.now());
-        if (number + 2 >= chain.latest.firstEpoch && number >= nextHeaderNumber && headerMillis > confirmedMillis) {
-            this.#anchor = { ...this.#anchor, confirmedMillis: headerMillis, nextHeaderNumber: number + 1 };
+        const [anchor, nowMillis] = [this.#anchor, Date.now()];
+        if (this.#lacksLoadTime())
+            anchor.loadedMillis = nowMillis;
+        if (number + 2 < anchor.chain.latest.firstEpoch)
+            return;
+        const headerMillis = Math.min(timeMillis, nowMillis);
+        if (number >= anchor.nextHeaderNumber && headerMillis > anchor.confirmedMillis) {
+            [anchor.confirmedMillis, anchor.nextHeaderNumber, anchor.loadedMillis] = [headerMillis, number + 1, Math.min(anchor.loadedMillis, nowMillis)];
         }
+        if (timeFloorMillis > nowMillis && !this.#lacksLoadTime())
+            anchor.loadedMillis = Math.max(anchor.loadedMillis, timeFloorMillis);
+    }
+    #lacksLoadTime() {
+        return this.#anchor.nextHeaderNumber === 0 && this.#anchor.loadedMillis < this.#genesisMillis;
     }
 }

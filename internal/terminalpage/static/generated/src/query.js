@@ -88,7 +88,7 @@ export async function queryReceipt(gateways, networkCheck, updater, paymentId, s
         const transferMillis = updater.link.getTransferMillis(updater.network.chain.latest.quorum);
         const download = async () => {
             const body = await runWithTimeout(Math.max(RECEIPT_TIMEOUT_MILLIS, transferMillis), signal, (requestSignal) => updater.fetchCertified(gateway, `/v1/payments/${paymentId}/receipt`, requestSignal));
-            await verifyInclusion(updater.network, paymentId, body);
+            updater.network.recordHeader(await verifyInclusion(updater.network, paymentId, body));
             return body;
         };
         return transferMillis > 0 ? updater.link.runInTurn(transferMillis, signal, download) : download();

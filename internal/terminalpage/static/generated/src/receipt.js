@@ -21,10 +21,11 @@ async function checkInclusion(network, paymentId, receipt, lastEpoch) {
     requireThat(!isRetired || receipt.epoch + MAX_LIFETIME_EPOCHS >= lastEpoch, `earlier validators have certified epoch ${receipt.epoch}, which precedes the request with last_epoch ${lastEpoch}`);
     await checkPath(header, paymentId, receipt.sequence === undefined ? undefined : parseUint64(receipt.sequence, "sequence"), receipt);
     await network.chain.verifyHeader(header, decodeBase64(receipt.certificate));
+    return header;
 }
 export async function verifyInclusion(network, paymentId, receipt, lastEpoch = 0) {
     try {
-        await checkInclusion(network, paymentId, receipt, lastEpoch);
+        return await checkInclusion(network, paymentId, receipt, lastEpoch);
     }
     catch (error) {
         throw new InvalidReceiptError(`the receipt does not prove payment ${paymentId}: ${error.message}`, { cause: error });
