@@ -85,8 +85,8 @@ func (s *Server) getAccountProof(ctx context.Context, input *accountProofInput) 
 	if err != nil {
 		return nil, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
 	}
-	if !s.config.Backend.IsReady() {
-		return nil, errNotReady
+	if failure := s.checkCheckpointCurrent(ctx); failure != nil {
+		return nil, failure
 	}
 	number, isCertified := s.config.Backend.GetLatestCertifiedNumber()
 	if !isCertified || number < input.MinCheckpoint {

@@ -72,20 +72,15 @@ func (s *Server) registerLedgerRoutes() {
 }
 
 func (s *Server) getCheckpoint(ctx context.Context, input *checkpointInput) (*bodyOutput[payment.Checkpoint], *problem) {
-	if input.Number == "latest" {
-		if _, failure := s.runQuery(ctx, AccountQuery{IsForCheckpoint: true}); failure != nil {
-			return nil, failure
-		}
-	}
-	header, _, failure := s.findCertifiedHeader(input.Number)
+	header, _, failure := s.findCertifiedHeader(ctx, input.Number)
 	if failure != nil {
 		return nil, failure
 	}
 	return &bodyOutput[payment.Checkpoint]{receipt.DescribeCheckpoint(header)}, nil
 }
 
-func (s *Server) getCheckpointProof(_ context.Context, input *checkpointProofInput) (*bodyOutput[payment.CheckpointProof], *problem) {
-	header, certificate, failure := s.findCertifiedHeader(input.Number)
+func (s *Server) getCheckpointProof(ctx context.Context, input *checkpointProofInput) (*bodyOutput[payment.CheckpointProof], *problem) {
+	header, certificate, failure := s.findCertifiedHeader(ctx, input.Number)
 	if failure != nil {
 		return nil, failure
 	}
@@ -95,8 +90,14 @@ func (s *Server) getCheckpointProof(_ context.Context, input *checkpointProofInp
 	return &bodyOutput[payment.CheckpointProof]{payment.CheckpointProof{Number: header.Number, Header: header.Encode(), Certificate: certificate}}, nil
 }
 
+// checkCheckpointCurrent must precede each answer that presents the latest checkpoint of this validator as that of the network (R13).
+func (s *Server) checkCheckpointCurrent(ctx context.Context) *problem {
+	_, failure := s.runQuery(ctx, AccountQuery{IsForCheckpoint: true})
+	return failure
+}
+
 // findCertifiedHeader takes a checkpoint number or "latest" as name.
-func (s *Server) findCertifiedHeader(name string) (header *ledger.Header, certificate []byte, failure *problem) {
+func (s *Server) findCertifiedHeader(ctx context.Context, name string) (header *ledger.Header, certificate []byte, failure *problem) {
 	number, err := strconv.ParseUint(name, 10, 64)
 	if err != nil && name != "latest" {
 		return nil, nil, newProblem(http.StatusBadRequest, codeMalformed, "number is %.32q, expected an unsigned integer or latest", name)
@@ -105,6 +106,9 @@ func (s *Server) findCertifiedHeader(name string) (header *ledger.Header, certif
 		return nil, nil, errNotReady
 	}
 	if err != nil {
+		if failure := s.checkCheckpointCurrent(ctx); failure != nil {
+			return nil, nil, failure
+		}
 		var isCertified bool
 		if number, isCertified = s.config.Backend.GetLatestCertifiedNumber(); !isCertified {
 			return nil, nil, errCheckpointNotFound

@@ -52,7 +52,13 @@ var declineDetails = map[gateway.Decline]string{
 
 func init() {
 	// huma builds its own errors, which concern the syntax of a request, through this variable.
-	huma.NewError = func(_ int, message string, causes ...error) huma.StatusError {
+	huma.NewError = func(status int, message string, causes ...error) huma.StatusError {
+		switch status {
+		case http.StatusRequestTimeout:
+			return errBodyTimeout
+		case http.StatusRequestEntityTooLarge:
+			return newProblem(status, errBodyTooLarge.Code, "%s", message)
+		}
 		if cause := errors.Join(causes...); cause != nil {
 			message += ": " + cause.Error()
 		}

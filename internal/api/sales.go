@@ -77,7 +77,7 @@ func (s *Server) registerSaleRoutes() {
 	}, s.waitForSale)
 }
 
-func (s *Server) parseSaleQuery(input *saleInput) (query *saleQuery, failure *problem) {
+func (s *Server) parseSaleQuery(ctx context.Context, input *saleInput) (query *saleQuery, failure *problem) {
 	query = &saleQuery{
 		server: s, known: make([]payment.ID, len(input.Known)), deadline: time.Now().Add(s.limitWait(input.WaitMillis)), minEpoch: input.MinEpoch, limit: input.Limit,
 	}
@@ -96,15 +96,15 @@ func (s *Server) parseSaleQuery(input *saleInput) (query *saleQuery, failure *pr
 			return nil, newProblem(http.StatusBadRequest, codeMalformed, "known: %v", err)
 		}
 	}
-	if query.attestors, err = payment.DecodeAttestors(input.Attestors, s.getAttestorLimit()); err != nil {
-		return nil, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
+	if query.attestors, failure = s.parseAttestors(ctx, input.Attestors); failure != nil {
+		return nil, failure
 	}
 	query.certificateClock, failure = parseCertificateClock(input.CertificateClock)
 	return query, failure
 }
 
 func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput[payment.SaleResponse], *problem) {
-	query, failure := s.parseSaleQuery(input)
+	query, failure := s.parseSaleQuery(ctx, input)
 	if failure != nil {
 		return nil, failure
 	}

@@ -109,8 +109,8 @@ func (s *Server) parseParameters(request *http.Request, input *submitInput) (fai
 			return newProblem(http.StatusBadRequest, codeMalformed, "wait_ms is %.32q, expected an integer of at least 0", text)
 		}
 	}
-	if input.attestors, err = payment.DecodeAttestors(query.Get("attestors"), s.getAttestorLimit()); err != nil {
-		return newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
+	if input.attestors, failure = s.parseAttestors(request.Context(), query.Get("attestors")); failure != nil {
+		return failure
 	}
 	input.certificateClock, failure = parseCertificateClock(query.Get("certificate_clock"))
 	return failure

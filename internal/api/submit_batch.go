@@ -81,7 +81,7 @@ func (s *Server) readBatch(request *http.Request) (submissions []*requestSubmiss
 	}
 	switch err := lines.Err(); {
 	case errors.Is(err, bufio.ErrTooLong):
-		return nil, newProblem(http.StatusBadRequest, "malformed_payment", "line %d is over %d bytes, expected one payment in each line", lineNumber, maxBodyBytes)
+		return nil, newProblem(http.StatusRequestEntityTooLarge, errBodyTooLarge.Code, "line %d is over %d bytes, expected one payment in each line", lineNumber, maxBodyBytes)
 	case errors.As(err, new(*http.MaxBytesError)):
 		return nil, errTooManyPayments
 	case err != nil || len(submissions) == 0:

@@ -87,7 +87,7 @@ func TestInvalidBatchSubmitsNothing(t *testing.T) {
 	}{
 		{" \n", codeMalformed, "request body is required", http.StatusBadRequest},
 		{valid + "\n{}", "malformed_payment", "line 3: ", http.StatusBadRequest},
-		{valid + "[" + strings.Join(slices.Repeat(lines, 20), ",") + "]", "malformed_payment", "line 2 is over 4096 bytes", http.StatusBadRequest},
+		{valid + "[" + strings.Join(slices.Repeat(lines, 20), ",") + "]", "body_too_large", "line 2 is over 4096 bytes", http.StatusRequestEntityTooLarge},
 		{strings.Repeat(valid, payment.MaxBatchPayments+1), "body_too_large", "over 256 payments", http.StatusRequestEntityTooLarge},
 		{valid + strings.Repeat("\n", maxBatchBodyBytes), "body_too_large", "1048576 bytes", http.StatusRequestEntityTooLarge},
 	} {

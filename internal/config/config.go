@@ -76,6 +76,8 @@ type API struct {
 	ClientSharePercent int      `toml:"client_share_percent" comment:"One IPv4 address or IPv6 /64 can use this share of max_connections, and of what other clients leave of these four limits."`
 	MaxClientMemoryMiB int      `toml:"max_client_memory_mib" comment:"The estimated memory of the connections and open requests of one such client. It does not apply if client_share_percent is 100."`
 
+	MaxTotalClientMemoryMiB int `toml:"max_total_client_memory_mib" comment:"The same for all clients together. Beyond it, the least used connections are closed, or the oldest waits end.\nThe default suits a host with 4 GiB, and holds about 6,800 waiting tills with HTTP/2 and TLS."`
+
 	TrustedProxies []netip.Prefix `toml:"trusted_proxies" comment:"Reverse proxies, such as ['127.0.0.1/32']. Their requests count for the client in X-Forwarded-For."`
 }
 
@@ -117,6 +119,8 @@ func GetDefault() *Config {
 			ClientSharePercent: 50,
 			MaxClientMemoryMiB: 280,
 			TrustedProxies:     []netip.Prefix{},
+
+			MaxTotalClientMemoryMiB: 1024,
 		},
 		Log: Log{Level: "info", Format: "text"},
 	}
@@ -212,6 +216,7 @@ func (c *Config) Validate() error {
 	requireRange("api.payments_per_second", c.API.PaymentsPerSecond, 1, maxLimit)
 	requireRange("api.queries_per_second", c.API.QueriesPerSecond, 1, maxLimit)
 	requireRange("api.max_client_memory_mib", c.API.MaxClientMemoryMiB, 8, 1<<20)
+	requireRange("api.max_total_client_memory_mib", c.API.MaxTotalClientMemoryMiB, 8, 1<<20)
 	requireRange("api.client_share_percent", c.API.ClientSharePercent, 1, 100)
 	for _, prefix := range c.API.TrustedProxies {
 		require(prefix.IsValid(), "api.trusted_proxies", prefix.String(), "a prefix such as 127.0.0.1/32")

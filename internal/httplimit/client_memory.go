@@ -30,21 +30,23 @@ const (
 	memoryClassCount
 )
 
-// clientMemory bounds the sum of the connections and the open requests of each client, whether they wait or not.
+// clientMemory bounds the sum of the connections and the open requests of each client and of all together, whether they wait or not.
 type clientMemory struct {
-	// maxBytes is 0 if there is no limit.
-	maxBytes int
+	// maxBytes applies to one client, and maxTotalBytes to all. Both are 0 if there is no limit.
+	maxBytes, maxTotalBytes int
+	reclaimer               memoryReclaimer
 
 	mutex      sync.Mutex
 	usages     map[ClientIndex][memoryClassCount]int
 	totalBytes int
+	classBytes [memoryClassCount]int
 }
 
 func newClientMemory(limits config.API) *clientMemory {
 	if limits.ClientSharePercent == 100 {
 		return new(clientMemory)
 	}
-	return &clientMemory{maxBytes: limits.MaxClientMemoryMiB << 20, usages: map[ClientIndex][memoryClassCount]int{}}
+	return &clientMemory{maxBytes: limits.MaxClientMemoryMiB << 20, maxTotalBytes: limits.MaxTotalClientMemoryMiB << 20, usages: map[ClientIndex][memoryClassCount]int{}}
 }
 
 // GetClientMemoryBytes returns the estimated memory of the connections and requests to which api.max_client_memory_mib applies.
@@ -67,6 +69,7 @@ func (m *clientMemory) reserveBytes(client ClientIndex, class memoryClass, byteC
 		return false
 	}
 	m.usages[client], m.totalBytes = usage, m.totalBytes+byteCount
+	m.classBytes[class] += byteCount
 	return true
 }
 
@@ -78,6 +81,7 @@ func (m *clientMemory) releaseBytes(client ClientIndex, class memoryClass, byteC
 	defer m.mutex.Unlock()
 	usage := m.usages[client]
 	m.totalBytes -= byteCount
+	m.classBytes[class] -= byteCount
 	if usage[class] -= byteCount; usage == [memoryClassCount]int{} {
 		delete(m.usages, client)
 	} else {
@@ -117,12 +121,16 @@ func (m *connectionMemory) setLimit(limit *clientMemory, client ClientIndex, abo
 
 // raiseEstimate raises the reservation of layer to byteCount. Without capacity, it evicts idle connections of the client, or else aborts this one.
 func (m *connectionMemory) raiseEstimate(layer connectionLayer, byteCount int) error {
-	for m.limit != nil && !m.reserveLayer(layer, byteCount) {
+	if m.limit == nil {
+		return nil
+	}
+	for !m.reserveLayer(layer, byteCount) {
 		if !m.evictIdle() {
 			m.abort()
 			return errClientMemory
 		}
 	}
+	m.limit.reclaimExcess()
 	return nil
 }
 

@@ -35,10 +35,11 @@ type bufferedConnection struct {
 	turnWait atomic.Int64
 	isHTTP2  atomic.Bool
 	// requestCount counts the running handlers.
-	requestCount atomic.Int64
-	memory       connectionMemory
-	headers      headerMemory
-	isAborted    atomic.Bool
+	requestCount     atomic.Int64
+	hasServedRequest atomic.Bool
+	memory           connectionMemory
+	headers          headerMemory
+	isAborted        atomic.Bool
 	// submissionCount counts the passed submissions that have no response yet.
 	submissionCount atomic.Int64
 	isProxy         bool

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // maxScannedConnections bounds the search for an idle connection among clients with equal counts.
@@ -17,12 +18,15 @@ const maxScannedConnections = 1024
 // client that has the most, so no set of clients can lock another out. Trusted proxies have no share, and go last.
 type connectionTable struct {
 	maxTotal, maxPerClient int
+	startTime              time.Time
 
 	mutex        sync.Mutex
 	totalCount   int
 	arrivalCount uint64
 	clients      map[netip.Prefix]*connectedClient
 	ranking      clientHeap[*connectedClient]
+	// scanIndex is the index in ranking at which findLeastUsedConnection continues.
+	scanIndex int
 }
 
 type connectedClient struct {
@@ -39,13 +43,19 @@ type connectionEntry struct {
 	socket io.Closer
 	// hasInput is set by each read, and cleared when the entry is passed over for eviction.
 	hasInput atomic.Bool
+	// arrivalTime and inputTime, that of the last read, are durations since connectionTable.startTime.
+	arrivalTime time.Duration
+	inputTime   atomic.Int64
 	// client is nil once the entry is removed.
 	client  *connectedClient
 	element *list.Element
 }
 
 func newConnectionTable(maxTotal, clientSharePercent int) *connectionTable {
-	return &connectionTable{maxTotal: maxTotal, maxPerClient: int(computeShare(float64(maxTotal), 0, clientSharePercent)), clients: map[netip.Prefix]*connectedClient{}}
+	return &connectionTable{
+		maxTotal: maxTotal, maxPerClient: int(computeShare(float64(maxTotal), 0, clientSharePercent)),
+		startTime: time.Now(), clients: map[netip.Prefix]*connectedClient{},
+	}
 }
 
 // addConnection returns nil if the client has its whole share. The caller must close evicted, unless that is nil.
@@ -67,7 +77,7 @@ func (t *connectionTable) addConnection(socket io.Closer, prefix netip.Prefix, i
 		t.clients[prefix] = client
 		heap.Push(&t.ranking, client)
 	}
-	added = &connectionEntry{socket: socket, client: client}
+	added = &connectionEntry{socket: socket, client: client, arrivalTime: time.Since(t.startTime)}
 	added.element = client.connections.PushBack(added)
 	t.totalCount++
 	heap.Fix(&t.ranking, client.heapIndex)

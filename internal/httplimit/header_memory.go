@@ -27,6 +27,8 @@ type headerMemory struct {
 	mutex                 sync.Mutex
 	inputBytes            int
 	isStopped, isDisabled bool
+	// hasRequest tells that the input is the body of an HTTP/1 request, whose own reservation covers it.
+	hasRequest bool
 }
 
 func (m *headerMemory) reserveBytes(byteCount int) error {
@@ -37,12 +39,12 @@ func (m *headerMemory) reserveBytes(byteCount int) error {
 	return errHeaderMemory
 }
 
-// recordInput counts byteCount bytes of an HTTP/1 connection as headers, until resetInput.
+// recordInput counts byteCount bytes of an HTTP/1 connection as headers, unless they follow beginRequest.
 func (m *headerMemory) recordInput(byteCount int) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	countedBytes := max(m.inputBytes, unreservedInputBytes)
-	if m.isStopped {
+	if m.isStopped || m.hasRequest {
 		return nil
 	}
 	if m.inputBytes = min(m.inputBytes+byteCount, MaxHeaderBytes); m.inputBytes <= countedBytes {
@@ -51,13 +53,21 @@ func (m *headerMemory) recordInput(byteCount int) error {
 	return m.reserveBytes((m.inputBytes - countedBytes) * headerExpansionFactor)
 }
 
-func (m *headerMemory) resetInput() {
+// beginRequest releases the memory of complete headers, and counts no input until endRequest.
+func (m *headerMemory) beginRequest() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.inputBytes > unreservedInputBytes {
 		m.memory.ReleaseAmount()
 	}
-	m.inputBytes = 0
+	m.inputBytes, m.hasRequest = 0, true
+}
+
+// endRequest must follow the last read of the request's body, which net/http can discard after the handler.
+func (m *headerMemory) endRequest() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.hasRequest = false
 }
 
 // ReserveHeaderBlock implements h2server.Limits.
@@ -93,10 +103,10 @@ func (m *headerMemory) disableReservations() {
 	m.memory.ReleaseAmount()
 }
 
-// stopCounting is resetInput for a connection that speaks HTTP/2. Later input needs no reservation.
+// stopCounting is beginRequest for a connection that speaks HTTP/2. Later input needs no reservation.
 func (m *headerMemory) stopCounting() {
 	m.mutex.Lock()
 	m.isStopped = true
 	m.mutex.Unlock()
-	m.resetInput()
+	m.beginRequest()
 }

@@ -67,7 +67,7 @@ type Limiter struct {
 // New returns a Limiter.
 func New(configuration Config) *Limiter {
 	limits := configuration.Limits
-	return &Limiter{
+	l := &Limiter{
 		config:       configuration,
 		turns:        newTurnQueue(),
 		PaymentQuota: NewQuota(limits.PaymentsPerSecond, limits.MaxWaitingPayments, limits.ClientSharePercent),
@@ -79,6 +79,8 @@ func New(configuration Config) *Limiter {
 		proxyHeaderMemory: NewPreemptiveLimit(maxHeaderMemoryBytes, limits.ClientSharePercent),
 		clientMemory:      newClientMemory(limits),
 	}
+	l.clientMemory.reclaimer = memoryReclaimer{waitingPayments: l.PaymentQuota.Waiting, waitingQueries: l.QueryQuota.Waiting, onBusyEviction: configuration.OnAbort}
+	return l
 }
 
 // NewHTTPServer returns a server for handler, which is l or wraps l. It speaks HTTP/1.1 and
@@ -100,6 +102,11 @@ func (l *Limiter) NewHTTPServer(handler http.Handler) *h2server.Server {
 			}
 			return context.WithValue(ctx, connectionKey{}, buffered)
 		},
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			if buffered := findBufferedConnection(connection); state == http.StateIdle && buffered != nil {
+				buffered.headers.endRequest()
+			}
+		},
 		DisableGeneralOptionsHandler: true, // The limits apply to every request.
 	}, l.newHTTP2Limits)
 }
@@ -109,8 +116,9 @@ func (l *Limiter) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if connection := getConnection(request); connection != nil {
 		connection.requestCount.Add(1)
 		defer connection.requestCount.Add(-1)
+		connection.hasServedRequest.Store(true)
 		if request.ProtoMajor != 2 {
-			connection.headers.resetInput()
+			connection.headers.beginRequest()
 			// net/http keeps the last request line. A failure closes the connection.
 			_ = connection.memory.raiseEstimate(layerHTTP, len(request.Method)+len(request.RequestURI)-includedLineBytes)
 		}

@@ -2,11 +2,14 @@ package httplimit
 
 import (
 	"net"
+	"time"
 )
 
 // LimitConnections returns a listener that keeps at most maxConnections open, by the rules of connectionTable.
 func (l *Limiter) LimitConnections(listener net.Listener, maxConnections int) net.Listener {
-	return &limitedListener{Listener: listener, limiter: l, table: newConnectionTable(maxConnections, l.config.Limits.ClientSharePercent)}
+	table := newConnectionTable(maxConnections, l.config.Limits.ClientSharePercent)
+	l.clientMemory.reclaimer.setConnections(table)
+	return &limitedListener{Listener: listener, limiter: l, table: table}
 }
 
 type limitedListener struct {
@@ -78,6 +81,7 @@ type limitedConnection struct {
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.bufferedConnection.Read(buffer)
 	c.entry.hasInput.Store(true)
+	c.entry.inputTime.Store(int64(time.Since(c.table.startTime)))
 	if reserveErr := c.headers.recordInput(count); reserveErr != nil {
 		return 0, reserveErr
 	}

@@ -59,9 +59,14 @@ func (l *PreemptiveLimit) AcquireSlot(client ClientIndex, preempt func()) *Clien
 
 // GetTotal returns the amount that is not released yet.
 func (l *PreemptiveLimit) GetTotal() int {
+	active, preempted := l.getAmounts()
+	return active + preempted
+}
+
+func (l *PreemptiveLimit) getAmounts() (active, preempted int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.total + l.preemptedTotal
+	return l.total, l.preemptedTotal
 }
 
 // increaseAmount reports whether there was capacity for increment.
@@ -75,8 +80,7 @@ func (r *ClientReservation) increaseAmount(increment int) (isGranted bool) {
 	isGranted = usedByOthers+requested <= l.maxTotal && float64(requested) <= computeShare(float64(l.maxTotal), float64(usedByOthers), l.clientSharePercent)
 	var preempted []*ClientReservation
 	for freed := 0; !isGranted && l.canPreempt(requested); isGranted = freed >= increment {
-		oldest := l.ranking[0].reservations.Front().Value.(*ClientReservation)
-		oldest.updateState(oldest.amount, true)
+		oldest := l.markOldestPreempted()
 		preempted, freed = append(preempted, oldest), freed+oldest.amount
 	}
 	if isGranted {
@@ -87,6 +91,26 @@ func (r *ClientReservation) increaseAmount(increment int) (isGranted bool) {
 		oldest.preempt()
 	}
 	return isGranted
+}
+
+// markOldestPreempted returns the oldest reservation of the client that has the most. It requires the mutex.
+func (l *PreemptiveLimit) markOldestPreempted() *ClientReservation {
+	oldest := l.ranking[0].reservations.Front().Value.(*ClientReservation)
+	oldest.updateState(oldest.amount, true)
+	return oldest
+}
+
+// preemptOldest preempts one reservation whatever the total, and reports whether there was one.
+func (l *PreemptiveLimit) preemptOldest() bool {
+	l.mutex.Lock()
+	if len(l.ranking) == 0 {
+		l.mutex.Unlock()
+		return false
+	}
+	oldest := l.markOldestPreempted()
+	l.mutex.Unlock()
+	oldest.preempt()
+	return true
 }
 
 func (l *PreemptiveLimit) canPreempt(requested int) bool {

@@ -94,6 +94,7 @@ func (l *Limiter) serveWithinMemoryLimit(writer http.ResponseWriter, request *ht
 		defer func() {
 			l.clientMemory.releaseBytes(open.memory.client, class, clientBytes+open.furtherPaymentCount*openPaymentBytes)
 		}()
+		l.clientMemory.reclaimExcess()
 		isAdmitted = open.reserveBytes(requestBytes)
 	}
 	if isAdmitted {
@@ -129,6 +130,7 @@ func (l *Limiter) ReservePayment(ctx context.Context) bool {
 	isGranted := r.reserveBytes(parsedPaymentBytes) && l.clientMemory.reserveBytes(r.memory.client, classPayment, openPaymentBytes)
 	if isGranted {
 		r.furtherPaymentCount++
+		l.clientMemory.reclaimExcess()
 	}
 	return isGranted
 }
@@ -166,10 +168,11 @@ func IsWaitPreempted(ctx context.Context) bool {
 	return errors.Is(context.Cause(ctx), errWaitPreempted)
 }
 
-// BeginWait releases baseRequestBytes of the request of ctx. The caller must hold a waiting slot, whose limit covers them.
+// BeginWait releases baseRequestBytes of the request of ctx, unless RetainSlot has. The caller must hold a waiting slot, whose limit covers them.
 func BeginWait(ctx context.Context) {
-	request := getOpenRequest(ctx)
-	request.memory.setAmount(request.reservedBytes - baseRequestBytes)
+	if request := getOpenRequest(ctx); request.retainedSlot == nil {
+		request.memory.setAmount(request.reservedBytes - baseRequestBytes)
+	}
 }
 
 // EndWait reserves again what BeginWait has released.

@@ -7,15 +7,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/gateway"
-	"voltra.dev/voltra/internal/knownbug"
 )
 
+const totalMemoryPercent = 150
+
+func newSmallTotalFixture() *fixture {
+	f := newFixture(func(limits *config.API) {
+		limits.MaxClientMemoryMiB, limits.MaxTotalClientMemoryMiB = testClientMemoryMiB, testClientMemoryMiB*totalMemoryPercent/100
+	})
+	f.submissions = make(chan gateway.Submission, 8192)
+	return f
+}
+
 func TestManyClientsHoldBoundedMemory(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB185", "memory of all clients") {
-		return
-	}
-	const clientCount, clientSideBytes, totalMemoryPercent = 200, 8 << 20, 150
+	const clientCount, clientSideBytes = 200, 8 << 20
 	openConnections := func(count int, input string) func(*pipeServer, ClientIndex) {
 		return func(server *pipeServer, client ClientIndex) {
 			for range count {
@@ -48,8 +55,7 @@ func TestManyClientsHoldBoundedMemory(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				f := newSmallClientFixture()
-				f.submissions = make(chan gateway.Submission, 8192)
+				f := newSmallTotalFixture()
 				server, initialBytes := f.servePipes(t, 10_000), readLiveBytes()
 				for client := range test.clientCount {
 					test.flood(server, client)
@@ -69,7 +75,34 @@ func TestManyClientsHoldBoundedMemory(t *testing.T) {
 				time.Sleep(2 * idleTimeout)
 				synctest.Wait()
 				require.Empty(t, f.clientMemory.usages)
+				require.Zero(t, f.clientMemory.classBytes)
 			})
 		})
 	}
+}
+
+func TestIdleConnectionsOfOtherClientsYieldTheirMemoryBeforeBusyOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newSmallTotalFixture().servePipes(t, 10_000)
+		for client := range ClientIndex(200) {
+			server.sendRawInput(client, encodeHTTP2Probe(t, 60_000))
+		}
+		time.Sleep(minUnusedDuration)
+		var tills []*frameClient
+		for range 20 {
+			till := server.connectFrameClient(200, 1<<16)
+			till.sendRequest(t, "GET", heldSalePath)
+			tills = append(tills, till)
+		}
+		for _, till := range tills {
+			require.Equal(t, 1, till.countOpenStreams())
+			require.NoError(t, till.framer.WritePing(false, [8]byte{}))
+		}
+	})
+}
+
+// The estimates cover the live memory. The manual's host has 1.7 GiB free, which must also hold the fixed limits and the collector's headroom.
+func TestDefaultTotalMemoryFitsTheSmallestHost(t *testing.T) {
+	fixedBytes := maxPaymentMemoryBytes + maxQueryMemoryBytes + 2*maxHeaderMemoryBytes
+	require.Less(t, config.GetDefault().API.MaxTotalClientMemoryMiB<<20+fixedBytes, 1400<<20)
 }

@@ -25,7 +25,7 @@ about 50 KB. A connection also keeps buffers of its largest frames, which x/net 
 
 **Cost.** One address gets about 16,800 held submissions instead of 25,000, or 10,000 connections over HTTP/1.1, 3,500 over HTTP/2 and 2,200 with TLS instead of 16,384.
 A request that crosses the closing of its idle connection fails and must be repeated, which hit one of those 1,100.
-Many addresses together can still take the gigabytes that the counts allow ([KB185](kb185-memory-of-many-clients.md)).
+The memory of many addresses together is [KB185](kb185-memory-of-many-clients.md).
 
 **Tests.** `internal/api/client_memory_test.go`, `TestIdleConnectionRetainsLittleOfALargeResponse`, `TestMemoryOfClientsGetsNoExtraGCHeadroom`.
 `TestOneClientHoldsBoundedMemory` measures a client's total, with and without TLS. It replaces two expected failures, which measured one request and one connection.

@@ -1,10 +1,10 @@
-# KB185: many addresses together take gigabytes (open)
+# KB185: many addresses together take gigabytes
 
 **Found by** a model, as the rest of [KB121](kb121-retained-memory.md). With 64 addresses, a validator held 3.7 GiB after 25 s.
 
 **Cause.** Only each client's memory had a limit. The counts of connections and waits bounded their sum.
 
-**Failed attempt.** All clients together got 1.5 times `max_client_memory_mib`. Beyond that, the largest of three classes yielded: connections, waiting submissions or waiting queries.
+**First attempt.** All clients together got 1.5 times `max_client_memory_mib`. Beyond that, the largest of three classes yielded: connections, waiting submissions or waiting queries.
 Nothing new was rejected. A wait was preempted as at the limit of its count. An idle connection went before a busy one, and a new one last.
 
 These are the peak resident MiB of one of five validator processes, one run each. In each, another address made 100 payments over new connections, and all were final within 2 s.
@@ -21,7 +21,12 @@ An earlier variant closed a connection of the client that has the most, and fail
 **Why it was undone.** A model tester had 3,500 honest tills wait at three gateways over TLS. Each closed till redialed at once and displaced another: 32,000 reconnects in 25 s, and 63% of the sales took over 2 s.
 Without the limit the p99 was 431 ms, in 449 MiB. With one gateway, the loop took 1,222 MiB.
 
-A gateway cannot tell such tills from a flood, and the default counts promise room for 20,000. So a lower bound needs less memory for each connection and wait, which means
-[a server of our own](../api-cost.md#a-server-of-our-own), or lower counts, which operators can set. Sparing small clients was not built: shops with many tills behind one address would enter the same loop.
+A gateway cannot tell such tills from a flood, and the default counts promise room for 20,000. Sparing small clients was not built: shops with many tills behind one address would enter the same loop.
 
-**Expected failure.** `TestManyClientsHoldBoundedMemory`.
+**Fix.** The same rules apply again, with a limit of their own, `api.max_total_client_memory_mib`. Its default of 1,024 is 2.4 times that of the first attempt, and follows from the 1.7 GiB that the manual's host has free.
+A large header also [leaves less](kb1432-status-of-limits.md) in its connection. A model tester's flood of 64 addresses and 18,000 HTTP/2 connections had taken 2,282 to 2,752 MiB in three runs. In one run with the fix it took 661 MiB, and another address's 37 payments were each final within 2 s.
+
+**Cost.** By the estimates, a gateway holds about 6,800 tills that wait over HTTP/2 and TLS, where the counts allowed 20,000. Beyond that, the loop of reconnects above is expected, until the operator raises the limit. That was not measured again.
+The limit does not apply to the connections of trusted proxies, or with a `client_share_percent` of 100.
+
+**Tests.** `TestManyClientsHoldBoundedMemory`, `TestIdleConnectionsOfOtherClientsYieldTheirMemoryBeforeBusyOnes`.

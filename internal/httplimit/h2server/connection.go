@@ -140,13 +140,15 @@ func (c *connection) readFrame(isFirst bool) error {
 	if err := c.reserveBuffers(int(header.Length), hasContinuation); err != nil {
 		return err
 	}
+	readPayload := c.framer.ReadFrameForHeader
 	if hasContinuation {
+		readPayload = c.readContinuedHeaders
 		if err := c.limits.ReserveHeaderBlock(); err != nil {
 			return err
 		}
 		defer c.limits.ReleaseHeaderBlock()
 	}
-	frame, err := c.framer.ReadFrameForHeader(header)
+	frame, err := readPayload(header)
 	if request, isRequest := frame.(*http2.MetaHeadersFrame); err == nil && isRequest && !hasContinuation && countHeaderBytes(request) > MaxFrameBytes {
 		if err := c.limits.ReserveHeaderBlock(); err != nil {
 			return err
@@ -173,7 +175,7 @@ func (c *connection) readFrame(isFirst bool) error {
 
 func (c *connection) reserveBuffers(frameBytes int, hasContinuation bool) error {
 	if hasContinuation {
-		frameBytes = c.server.MaxHeaderBytes
+		frameBytes = MaxFrameBytes
 	}
 	byteCount := baseBufferBytes + retainedCopyCount*max(frameBytes-smallFrameBytes, 0)
 	if byteCount <= c.bufferBytes {

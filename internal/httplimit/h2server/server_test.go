@@ -140,8 +140,8 @@ func TestInvalidInputHasTheSameResultAsInNetHTTP(t *testing.T) {
 		},
 		"CONTINUATION over the limit": func(c *testClient) {
 			streamID := c.openStream(http2.HeadersFrameParam{BlockFragment: c.encodeRequest("/"), EndStream: true})
-			for index := range 12 {
-				require.NoError(c.t, c.WriteContinuation(streamID, index == 11, c.encodeFields("x-value", strings.Repeat("v", 1000))))
+			for index := range 24 {
+				require.NoError(c.t, c.WriteContinuation(streamID, index == 23, c.encodeFields("x-value", strings.Repeat("v", 1000+index))))
 			}
 		},
 	} {
