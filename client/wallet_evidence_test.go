@@ -217,7 +217,8 @@ func TestVoidOfARenewedRequestCountsOnce(t *testing.T) {
 		for _, request := range []payment.Request{first, renewed, first} {
 			requireSend(t, wallet, request, "refused", 1)
 		}
-		requireSend(t, f.reopenWallet(t, wallet, f.serveHonestly), newRequest(1, 2), "final", 3)
+		// An account proof would correct a count that is too high.
+		requireSend(t, f.reopenWallet(t, wallet, routeRequests("/proof", serveBadGateway, f.serveHonestly)), newRequest(1, 2), "final", 3)
 	})
 }
 

@@ -12,6 +12,9 @@ import (
 // maxEpochLag covers the distance from a checkpoint with AccountProofEnded.IsCurrent to the open epoch, at two epochs a second.
 const maxEpochLag = 32
 
+// checkpointTimeout covers a slow account proof. With the account read before it, it is below the default timeout of a call.
+const checkpointTimeout = 3 * QueryTimeout
+
 func (r *Record) isPrematureAt(epoch uint64) bool {
 	return r.State == StatePending && r.Signed.LastEpoch-min(epoch, r.Signed.LastEpoch) > payment.MaxLifetimeEpochs+maxEpochLag
 }
@@ -79,7 +82,7 @@ func (p *purchase) hasCurrentProof(m *Machine) bool {
 func (p *purchase) proveCancellable(m *Machine) {
 	timeout := QueryTimeout
 	if p.hasAccountClaim(m) {
-		timeout = certificationTimeout
+		timeout = checkpointTimeout
 	}
 	if p.needsCheckpoint(m) {
 		m.startProofTask(Task{Timeout: timeout, MinCheckpoint: p.getLastEpoch() - payment.MaxLifetimeEpochs})

@@ -15,8 +15,8 @@ and a ranged one behind more than it can replace. Test: `TestOfflineSignNeedsACo
 
 ## A distant last epoch with a connection
 
-**Invariant: once a gateway reports the account, a shop gets a payment only if a certified checkpoint shows it as cancellable.** An earlier version of that rule failed valid calls whose proof took 2.1 s, so the proof now has 8 s.
-Tests: `TestDistantSaleWithASlowAccountProofIsNotCharged`, `TestRangedSignSucceedsWithASlowAccountProof`. **Cost:** a request with a distant last epoch fails after 8 s instead of 2 s, and a valid one fails if no gateway proves the account by then.
+**Invariant: once a gateway reports the account, a shop gets a payment only if a certified checkpoint shows it as cancellable.** An earlier version of that rule failed valid calls whose proof took 2.1 s, so the proof now has 6 s. With 8 s, a slow read left the call no time.
+Tests: `TestDistantSaleWithASlowAccountProofIsNotCharged`, `TestRangedSignSucceedsWithASlowAccountProof`. **Cost:** a request with a distant last epoch fails after 6 s instead of 2 s, and a valid one fails if no gateway proves the account by then.
 
 ## What remains
 

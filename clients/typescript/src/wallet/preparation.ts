@@ -8,6 +8,8 @@ import {
 } from "./tasks.js";
 
 const MAX_OBSERVATION_COUNT = 256;
+/** Covers a slow account proof. With the account read before it, it is below the default timeout of a call. */
+const CHECKPOINT_TIMEOUT_MILLIS = 3 * QUERY_TIMEOUT_MILLIS;
 
 export class Preparation {
   stage: "start" | "read" | "earlier" | "proof" | "prepared" = "start";
@@ -144,7 +146,7 @@ export class Preparation {
     this.stage = "proof";
     if (!this.isOnline) return undefined;
     if (this.#needsSequence && this.#hasRead) this.#proveDoubtfulSequence();
-    if (this.#needsCheckpoint) startProof(m, { minCheckpoint: this.#paymentLastEpoch - MAX_LIFETIME_EPOCHS, ...(this.#hasAccountClaim && { timeoutMillis: CERTIFICATION_TIMEOUT_MILLIS }) });
+    if (this.#needsCheckpoint) startProof(m, { minCheckpoint: this.#paymentLastEpoch - MAX_LIFETIME_EPOCHS, ...(this.#hasAccountClaim && { timeoutMillis: CHECKPOINT_TIMEOUT_MILLIS }) });
     if (this.existing) return undefined;
     const epoch = Math.max(m.counters.provenCheckpoint, m.hasExactPayment ? 0 : this.lastEpoch);
     if (m.unattended.some((open) => !open.record.isPremature && open.isPrematureAt(epoch))) startProof(m);

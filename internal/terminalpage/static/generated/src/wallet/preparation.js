@@ -4,6 +4,7 @@ import { getSaleKey, isExpired } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, QUERY_TIMEOUT_MILLIS } from "./state.js";
 import { CANCELLATION_TIMEOUT_MILLIS, HAND_OVER_GRACE_MILLIS, chooseBackgroundTask, fillGaps, getGraceMillis, proveAssumedCoins, proveSkippedTime, startAccountRead, startBackgroundTask, startProof, startTask, } from "./tasks.js";
 const MAX_OBSERVATION_COUNT = 256;
+const CHECKPOINT_TIMEOUT_MILLIS = 3 * QUERY_TIMEOUT_MILLIS;
 export class Preparation {
     m;
     start;
@@ -152,7 +153,7 @@ export class Preparation {
         if (this.#needsSequence && this.#hasRead)
             this.#proveDoubtfulSequence();
         if (this.#needsCheckpoint)
-            startProof(m, { minCheckpoint: this.#paymentLastEpoch - MAX_LIFETIME_EPOCHS, ...(this.#hasAccountClaim && { timeoutMillis: CERTIFICATION_TIMEOUT_MILLIS }) });
+            startProof(m, { minCheckpoint: this.#paymentLastEpoch - MAX_LIFETIME_EPOCHS, ...(this.#hasAccountClaim && { timeoutMillis: CHECKPOINT_TIMEOUT_MILLIS }) });
         if (this.existing)
             return undefined;
         const epoch = Math.max(m.counters.provenCheckpoint, m.hasExactPayment ? 0 : this.lastEpoch);
