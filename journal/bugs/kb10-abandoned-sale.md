@@ -46,3 +46,5 @@ The rest of this entry precedes [the wallet's state machine](../wallet-state-mac
 **Cost.** Programs that sign a series must set `KeepSigned`.
 
 **Tests.** `client/wallet_intent_test.go`. Expected to fail: `TestOfflineSignCancelsAnAbandonedSale`.
+
+**Successors.** `TestOfflinePurchaseReplacesAbandonedSales` replaces `TestOfflineSignCancelsAnAbandonedSale`.
