@@ -21,6 +21,7 @@ import (
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/archive"
 	"voltra.dev/voltra/internal/config"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/internal/storage/storagetest"
@@ -29,6 +30,8 @@ import (
 )
 
 const archiveToken = "0123456789abcdef"
+
+var errOmittedCheckpoints = errors.New("the follower has omitted checkpoints 4 and 5 of the restored chain")
 
 // archiveFixture is the API of a validator that has archived chain.
 type archiveFixture struct {
@@ -160,11 +163,29 @@ func readEventData(t *testing.T, stream *bufio.Reader) []byte {
 	}
 }
 
-// KB1773: the network restores from a backup of checkpoint 3, after the follower has reported checkpoint 5.
-func TestFollowerReportsAReplacedHistory(t *testing.T) {
-	lost, restored := newArchiveFixture(t, storagetest.Options{PaymentCount: 8}, 6), newArchiveFixture(t, storagetest.Options{PaymentCount: 8}, 3)
+// newForkedArchives returns an archive up to checkpoint 5, and one of the network that has restored from a backup of checkpoint 3.
+func newForkedArchives(t *testing.T) (lost, restored *archiveFixture) {
+	lost, restored = newArchiveFixture(t, storagetest.Options{PaymentCount: 8}, 6), newArchiveFixture(t, storagetest.Options{PaymentCount: 8}, 3)
 	restored.chain.Reseed(7)
 	restored.appendCheckpoints(6)
+	return lost, restored
+}
+
+func TestRestartedFollowerReportsAReplacedHistory(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1790", "has omitted checkpoints") {
+		return
+	}
+	lost, restored := newForkedArchives(t)
+	reported, err := lost.followOnce(lost.createClient(lost.startGateway(lost.server)))
+	require.NoError(t, err)
+	restarted := restored.createClient(restored.startGateway(restored.server))
+	err = restarted.FollowPayments(t.Context(), newOperatorAccess(reported.Address), reported.Closing.Checkpoint, func(*History) error { return errOmittedCheckpoints })
+	require.ErrorIs(t, err, ErrHistoryReplaced)
+}
+
+// KB1773.
+func TestFollowerReportsAReplacedHistory(t *testing.T) {
+	lost, restored := newForkedArchives(t)
 	var isRestored atomic.Bool
 	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if isRestored.Load() {
@@ -176,7 +197,7 @@ func TestFollowerReportsAReplacedHistory(t *testing.T) {
 	t.Cleanup(gateway.Close)
 	err := lost.createClient(gateway.URL).FollowPayments(t.Context(), newOperatorAccess(lost.chain.State.GetKey(0)), 0, func(*History) error {
 		if isRestored.Swap(true) {
-			return errors.New("the follower has omitted checkpoints 4 and 5 of the restored chain")
+			return errOmittedCheckpoints
 		}
 		gateway.CloseClientConnections()
 		return nil

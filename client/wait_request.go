@@ -44,6 +44,8 @@ type saleQuery struct {
 	limit                         int
 	// requiredEpochs, unless it is zero, makes an empty list an error if the gateway has not searched those checkpoints.
 	requiredEpochs payment.EpochRange
+	// soughtID, unless it is nil, asks for that payment instead of the newest ones.
+	soughtID *payment.ID
 }
 
 // selectAmounts restricts the query to the amounts that pay sale.
@@ -102,6 +104,9 @@ func (r *saleReader) fetchPayments(ctx context.Context, baseURL string, query sa
 	if query.minAmount != 0 {
 		target += fmt.Sprintf("&min_amount=%d", query.minAmount)
 	}
+	if query.soughtID != nil {
+		target += "&payment_id=" + query.soughtID.String()
+	}
 	if len(query.knownIDs) > 0 {
 		target += "&known=" + strings.Join(query.knownIDs, ",")
 	}
@@ -156,7 +161,11 @@ func (r *saleReader) fetchPayments(ctx context.Context, baseURL string, query sa
 
 // findProvenPayment returns the first payment of any amount that gateway lists for the sale and that isSought accepts, or nil.
 func (r *saleReader) findProvenPayment(ctx context.Context, gateway string, isSought func(*reportedPayment) bool) (*reportedPayment, error) {
-	reported, err := r.fetchPayments(ctx, gateway, saleQuery{asksForProof: true, hasOtherAmounts: true, limit: payment.MaxSalePayments})
+	return r.fetchProvenPayment(ctx, gateway, saleQuery{asksForProof: true, hasOtherAmounts: true, limit: payment.MaxSalePayments}, isSought)
+}
+
+func (r *saleReader) fetchProvenPayment(ctx context.Context, gateway string, query saleQuery, isSought func(*reportedPayment) bool) (*reportedPayment, error) {
+	reported, err := r.fetchPayments(ctx, gateway, query)
 	index := slices.IndexFunc(reported, func(claim reportedPayment) bool { return isSought(&claim) })
 	if index < 0 {
 		return nil, err

@@ -194,8 +194,8 @@ func (f *refundFlags) findSalePayment(session clientSession, request payment.Req
 		if err != nil {
 			return payment.Payment{}, cli.NewUsageError("--payment: %w", err)
 		}
-		received, err := findInSale(session, id, sale)
-		return received.Payment, addExitCode(err)
+		fields, err := session.FindSalePayment(session.ctx, id, sale)
+		return fields, addExitCode(err)
 	}
 	received, err := session.WaitForPayments(session.ctx, sale)
 	if errors.Is(err, client.ErrNoPayment) {

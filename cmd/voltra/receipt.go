@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -99,18 +98,13 @@ func fetchReceiptByID(command *cobra.Command, session clientSession, id payment.
 	}
 	file, description := receiptFile{Receipt: &proof}, "payment "+id.String()
 	if expected != client.ExpectAnySale() {
-		ctx, cancel := context.WithCancel(session.ctx)
-		defer cancel()
-		// An empty result gives the error below.
-		_ = session.WatchPayments(ctx, expected, func(received client.ReceivedPayment) {
-			if received.PaymentID == id {
-				file.Payment, description = &payment.Signed{Payment: received.Payment}, describePayment(&received.Payment)
-				cancel()
-			}
-		})
-		if file.Payment == nil {
-			return fmt.Errorf("payment %s is final, but no gateway lists it for this sale; omit the sale for a receipt of the ID alone", id)
+		fields, err := session.FindSalePayment(session.ctx, id, expected)
+		if unknown, isUnknown := errors.AsType[*client.OutcomeUnknownError](err); isUnknown {
+			return fmt.Errorf("payment %s is final, but no gateway lists it for this sale; omit the sale for a receipt of the ID alone: %w", id, unknown.Cause)
+		} else if err != nil {
+			return err
 		}
+		file.Payment, description = &payment.Signed{Payment: fields}, describePayment(&fields)
 	}
 	if file.Updates, err = session.FetchUpdates(session.ctx); err != nil {
 		return err

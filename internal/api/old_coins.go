@@ -36,6 +36,16 @@ func newSpendProofQueue() spendProofQueue {
 	return spendProofQueue{clients: httplimit.NewClientQueue(1), limiter: rate.NewLimiter(spendProofKiBPerSecond, maxSpendProofCostKiB)}
 }
 
+// acquireRead waits for the client's turn to read a whole checkpoint.
+func (q spendProofQueue) acquireRead(ctx context.Context) (release func(), isAcquired bool) {
+	release, isAcquired = q.clients.AcquirePermit(ctx)
+	if isAcquired && q.limiter.WaitN(ctx, minSpendProofCostKiB) != nil { // An abandoned wait is refunded, so it precedes the read.
+		release()
+		return nil, false
+	}
+	return release, isAcquired
+}
+
 // resolveOldCoin completes a reply about a spent coin that this validator or the attestors have forgotten.
 // It returns the rival of a refused payment if the client may see it, and can then verify its receipt.
 // A rival is a row of the payer's history, so one to a third party is shown only for a void that the payer has signed, and none to a replaced key.
@@ -126,14 +136,11 @@ func (s *Server) attestBySpendProof(ctx context.Context, submitted *lane.Payment
 
 // buildSpendProof returns nil unless readSpend finds a payment other than submitted, and the rate allows recipientCount copies of its proof.
 func (s *Server) buildSpendProof(ctx context.Context, submitted *lane.Payment, recipientCount int, readSpend spendReader) *attestation.SpendProof {
-	release, isAcquired := s.spendProofs.clients.AcquirePermit(ctx)
+	release, isAcquired := s.spendProofs.acquireRead(ctx)
 	if !isAcquired {
 		return nil
 	}
 	defer release()
-	if s.spendProofs.limiter.WaitN(ctx, minSpendProofCostKiB) != nil { // An abandoned wait is refunded, so it precedes the read.
-		return nil
-	}
 	spender, epoch, isKnown := readSpend(submitted.GetCoin())
 	if !isKnown || spender == submitted.Payment {
 		return nil

@@ -17,6 +17,8 @@ func (*fixture) ReadSpend(payment.Coin) (spend payment.Payment, epoch uint64, is
 	return spend, 0, false
 }
 
+func (*fixture) ReadPayment(payment.ID) (fields payment.Payment, isKnown bool) { return fields, false }
+
 func TestAbandonedRequestsCannotExceedTheRateOfCheckpointReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server, readCount := &Server{spendProofs: newSpendProofQueue()}, 0

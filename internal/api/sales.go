@@ -35,6 +35,7 @@ type saleInput struct {
 
 	HasOtherAmounts bool   `query:"other_amounts" doc:"Also return the payments with this payee and reference and another amount"`
 	MinAmount       uint64 `query:"min_amount" doc:"Leave out the other amounts below this one, in minor units"`
+	PaymentID       string `query:"payment_id" doc:"Return only this payment, of any amount, if it has the payee and the reference and a stored checkpoint has applied it"`
 }
 
 // saleQuery is one request for the payments of a sale.
@@ -126,6 +127,9 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 		anyAmountWait = s.sales.addWait(anyAmount)
 		defer s.sales.removeWait(anyAmount, anyAmountWait)
 	}
+	if failure := query.addSoughtPayment(ctx, input.PaymentID); failure != nil {
+		return nil, failure
+	}
 	if len(s.sales.getMatches(wait).final) == 0 {
 		query.addMatches(nil, s.listArchivedMatches(query.sale, input))
 	}
@@ -149,6 +153,30 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 		return nil, errNotReady
 	}
 	return &bodyOutput[payment.SaleResponse]{response}, nil
+}
+
+// addSoughtPayment makes the payment with the ID idText the only result, if it is of the sale. Its read shares the rate of the spend proofs.
+func (q *saleQuery) addSoughtPayment(ctx context.Context, idText string) *problem {
+	if idText == "" {
+		return nil
+	}
+	id, err := payment.ParseID(idText)
+	if err != nil {
+		return newProblem(http.StatusBadRequest, codeMalformed, "payment_id: %v", err)
+	}
+	if _, isApplied := q.server.config.Backend.FindPayment(id); !isApplied {
+		return nil
+	}
+	release, isAcquired := q.server.spendProofs.acquireRead(ctx)
+	if !isAcquired {
+		return errOverloaded
+	}
+	defer release()
+	if fields, isKnown := q.server.config.Backend.ReadPayment(id); isKnown && fields.Payee == q.sale.payee && fields.Reference == q.sale.reference {
+		q.limit = 1
+		q.addMatches(nil, []payment.Payment{fields})
+	}
+	return nil
 }
 
 // awaitPayments returns once a payment is final and no final one still awaits its attestations, or at the deadline.

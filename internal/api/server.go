@@ -57,6 +57,8 @@ type Backend interface {
 	FindPayment(id payment.ID) (epoch uint64, isKnown bool)
 	// ReadSpend returns the payment or the void entry that spent coin, if the checkpoint log has its bundle.
 	ReadSpend(coin payment.Coin) (spend payment.Payment, epoch uint64, isKnown bool)
+	// ReadPayment returns an applied payment, if the checkpoint log has its bundle.
+	ReadPayment(id payment.ID) (fields payment.Payment, isKnown bool)
 	// FindLeafSequence returns the sequence number that an applied ranged payment has spent, or nil for any other ID.
 	FindLeafSequence(id payment.ID) *uint64
 	GetPaymentPath(id payment.ID) (epoch uint64, index int, path [][32]byte, isKnown bool)

@@ -40,18 +40,32 @@ func (n *node) FindPayment(id payment.ID) (epoch uint64, isKnown bool) {
 // ReadSpend implements api.Backend.
 func (n *node) ReadSpend(coin payment.Coin) (spend payment.Payment, epoch uint64, isKnown bool) {
 	n.readStore(func(store *storage.Store) {
-		id, number, isSpent := store.FindSpend(coin)
-		if !isSpent {
-			return
-		}
-		applied, _ := store.ReadApplied(number, n.storeKeys)
-		for _, candidate := range applied {
-			if candidate.ID == id {
-				spend, epoch, isKnown = candidate.Payment, number, true
-			}
+		if id, number, isSpent := store.FindSpend(coin); isSpent {
+			spend, isKnown = n.readAppliedPayment(store, id, number)
+			epoch = number
 		}
 	})
 	return spend, epoch, isKnown
+}
+
+// ReadPayment implements api.Backend.
+func (n *node) ReadPayment(id payment.ID) (fields payment.Payment, isKnown bool) {
+	n.readStore(func(store *storage.Store) {
+		if number, isApplied := store.FindPayment(id); isApplied {
+			fields, isKnown = n.readAppliedPayment(store, id, number)
+		}
+	})
+	return fields, isKnown
+}
+
+func (n *node) readAppliedPayment(store *storage.Store, id payment.ID, number uint64) (fields payment.Payment, isKnown bool) {
+	applied, _ := store.ReadApplied(number, n.storeKeys)
+	for _, candidate := range applied {
+		if candidate.ID == id {
+			return candidate.Payment, true
+		}
+	}
+	return fields, false
 }
 
 // FindLeafSequence implements api.Backend.
