@@ -20,6 +20,7 @@ While at most f keys of each configuration are ever faulty, reading found no vot
 All 21 mutations of R20 were detected. Of 16 further ones, the tests of the supervisor and of package `governance` detected none. New tests detect 11, and 10 of those are listed.
 The other five were: the observer's check of its configuration, `hasPassedBoundary` in `applyNextBundle`, the upper limit of an operation's last epoch, a duplicate transport key, and the expiry of a ready candidate.
 Four of those now have a test and a listed mutation; the second is called `hasEnded` today. The fix of KB802 removed the check of the transport key, so the listed mutation adds it again.
+The observer's check has two conditions. The one that compares it with the history has no mutation, because the downloader also drops the bundles that it held before a change; `TestObserverAppliesNoBundleThatItHeldBeforeAChange` covers both together.
 
 ## Simulations
 
