@@ -14,6 +14,7 @@ import (
 const (
 	// An HTTP/2 connection with busySubmissionCount waiting submissions is not read for readInterval after its input
 	// has drained. Requests that are handled together need fewer system calls and find warm caches.
+	// It is read at once while responses wait for a window, because the pause would limit them to one window for each readInterval.
 	busySubmissionCount = 32
 	readInterval        = 5 * time.Millisecond
 	// An HTTP/2 connection whose input has had a backlog for maxLowPriorityBacklogTime passes no hedge until that has drained.
@@ -34,6 +35,8 @@ type bufferedConnection struct {
 	turnEnd  time.Time
 	turnWait atomic.Int64
 	isHTTP2  atomic.Bool
+	// isAwaitingWindow belongs to the goroutine that reads.
+	isAwaitingWindow bool
 	// requestCount counts the running handlers.
 	requestCount     atomic.Int64
 	hasServedRequest atomic.Bool
@@ -86,7 +89,7 @@ func (c *bufferedConnection) Read(buffer []byte) (int, error) {
 	if c.reader.Buffered() > 0 || !c.isHTTP2.Load() {
 		return c.reader.Read(buffer)
 	}
-	if c.submissionCount.Load() >= busySubmissionCount {
+	if c.submissionCount.Load() >= busySubmissionCount && !c.isAwaitingWindow {
 		time.Sleep(readInterval - time.Since(c.input.drainedAt))
 	}
 	count, err := c.reader.Read(buffer)

@@ -33,6 +33,9 @@ func (h http2Limits) ReserveBuffers(byteCount int) error {
 	return h.bufferedConnection.memory.raiseEstimate(layerHTTP, byteCount)
 }
 
+// SetAwaitingWindow implements h2server.Limits.
+func (h http2Limits) SetAwaitingWindow(isAwaiting bool) { h.isAwaitingWindow = isAwaiting }
+
 // RejectHeaders implements h2server.Limits.
 func (h http2Limits) RejectHeaders(status int) *h2server.Response {
 	return h.limiter.config.RejectHeaders(status)

@@ -34,6 +34,7 @@ func (testLimits) ReserveHeaderBlock() error { return nil }
 func (testLimits) ReleaseHeaderBlock()       {}
 func (testLimits) ReserveBuffers(int) error  { return nil }
 func (testLimits) ReserveOutput(int) bool    { return true }
+func (testLimits) SetAwaitingWindow(bool)    {}
 
 func (testLimits) InterceptRequest(request *http2.MetaHeadersFrame) *Response {
 	if request.PseudoValue("path") != excessPath {

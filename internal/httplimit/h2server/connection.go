@@ -167,6 +167,7 @@ func (c *connection) readFrame(isFirst bool) error {
 	for c.startFlush(); err == nil && !c.isClosed && !c.isReadable(); {
 		c.readable.Wait()
 	}
+	c.limits.SetAwaitingWindow(c.awaitingConnectionWindow.Len()+c.awaitingStreamWindow.Len() > 0)
 	if c.isClosed {
 		return errConnectionClosed
 	}

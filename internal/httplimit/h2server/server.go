@@ -37,6 +37,8 @@ type Limits interface {
 	ReserveBuffers(byteCount int) error
 	// ReserveOutput sets the further memory of unsent responses to byteCount, and reports whether there was capacity. A decrease must succeed.
 	ReserveOutput(byteCount int) bool
+	// SetAwaitingWindow follows each frame. While isAwaiting, output waits for a WINDOW_UPDATE, so any delay of the input delays it too.
+	SetAwaitingWindow(isAwaiting bool)
 	// InterceptRequest returns the answer to a request that must not reach the handler, or nil. It must not retain request.
 	InterceptRequest(request *http2.MetaHeadersFrame) *Response
 	// RejectHeaders returns the answer with status 400 or 431 to a request with a connection-specific field or too many header bytes.
