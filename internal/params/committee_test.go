@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/knownbug"
 )
 
 func TestBadKeysFillNoCommitteeAndHonestOnesDo(t *testing.T) {
@@ -16,4 +18,12 @@ func TestBadKeysFillNoCommitteeAndHonestOnesDo(t *testing.T) {
 		require.Less(t, math.Exp(missLog), 1e-6, "%+v", rule)
 	}
 	require.InDelta(t, -145.9, LogHypergeometricTail(2000, 401, MaxCommitteeSize, ComputeCommitteeRule(2000).Threshold)/math.Ln2, 0.05)
+}
+
+// A committee is public for an hour, so an adversary can choose the keys that it corrupts.
+func TestForgingABatchCertificateTakesOverAFifthOfTheKeys(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1438", "keys of a certificate") {
+		return
+	}
+	require.Greater(t, ComputeCommitteeRule(2000).Threshold, 2000/5, "keys of a certificate")
 }
