@@ -16,7 +16,9 @@ A rejected second file can have paid its deposit, which stays in the owner's res
 The TypeScript recipe of the manual then ran once, from the packed SDK, on a devnet of 5 validators without faults. The depot exited with 101 of 200 captures pending and unsent.
 A repeat 35 s later captured all 200, a further one captured none, and the operator had exactly 10.00 more. That was within the retention.
 
-## Open
+## Open at that time
+
+Both are fixed since.
 
 - KB1301: of two first recovery records within two epochs, both are final and the earlier one counts. A client cannot list the records of an account, so it cannot prove that its own is the first.
   Requiring that the account spends no other coin meanwhile would fail for every busy account. A fix needs a change of R26.

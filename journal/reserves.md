@@ -88,6 +88,6 @@ A model's check found three faults in the calls that take several steps. Tests: 
 - **Invariant: after a final payment, only a proof of its account ends the wait.** One gateway's claim that a key record does not exist ended it, and the owner was told that the old key could spend no more.
 - **Invariant: every caller uses one rule for a recent checkpoint.** An endorsement required a recent time floor, which lags for a day after any restart of the network. It now uses the [rule of all reads](../docs/safety.md#clocks), and so does the wallet's check of a distant last epoch.
 
-## Open
+## A priority that was shared
 
-- KB1040: owner and operator share the reserve's admission priority, which falls with its recent payments. Under overload, an owner's locks can thus put its captures last. That lasts only as long as the overload, and the depot retries.
+- KB1040, since fixed: owner and operator share the reserve's admission priority, which falls with its recent payments. Under overload, an owner's locks can thus put its captures last. That lasts only as long as the overload, and the depot retries.
