@@ -121,9 +121,11 @@ type Machine struct {
 	validatorCount int
 
 	// phase changes only through the methods of phase.go.
-	phase     Phase
-	nonce     uint64
-	startedAt time.Time
+	phase Phase
+	// hasRollbackProof tells that this start has stored a proof that its disk lacks votes.
+	hasRollbackProof bool
+	nonce            uint64
+	startedAt        time.Time
 	// startNumber is the applied checkpoint at the start.
 	startNumber uint64
 	// firstOwnEpoch is above every epoch in which an earlier start can have sealed a batch.

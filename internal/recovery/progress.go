@@ -114,8 +114,8 @@ func (m *Machine) HandleProgress(from protocol.ValidatorIndex, message []byte) (
 		}
 		m.applyEarlierReply(from, &reply)
 		m.replies[from], m.hasNewReply = reply, true
-		if !m.isStale() && !m.ignoresRollbackProofs() && m.provesRollback(from, progress.Logged) {
-			m.becomeMarkingStale()
+		if m.needsRollbackProof() && m.provesRollback(from, progress.Logged) {
+			m.recordRollbackProof()
 		}
 	}
 	return progress, true

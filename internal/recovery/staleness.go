@@ -56,7 +56,7 @@ func (m *Machine) tickStaleTest() {
 	highestNumber, hasReplies := m.findHighestReply()
 	switch highest := m.env.GetHighestCertificate().Certificate; {
 	case highest != nil && m.hasLostSignature(highest.Epoch, highest.Signers):
-		m.becomeMarkingStale()
+		m.recordRollbackProof()
 	case hasReplies && highestNumber <= m.getTestedNumber()+maxCurrentLag:
 		m.hasPassedByLag = true
 		m.passStaleTest()
@@ -91,10 +91,25 @@ func (m *Machine) ignoresRollbackProofs() bool {
 	return m.config.IsVouched && (m.config.HasLostVotes || m.config.HasRegister && !m.config.FollowsStateSync)
 }
 
+// needsRollbackProof is true for a disk that was stale at the start too. That can be a copy, and only a stored proof makes a vouch refuse it.
+func (m *Machine) needsRollbackProof() bool {
+	return !m.ignoresRollbackProofs() && (!m.isStale() || m.phase == PhaseStale && !m.hasRollbackProof)
+}
+
+// recordRollbackProof starts its write before that of any later checkpoint, and reports whether the disk becomes stale by it.
+func (m *Machine) recordRollbackProof() (becomesStale bool) {
+	if m.hasRollbackProof, becomesStale = true, !m.isStale(); becomesStale {
+		m.becomeMarkingStale()
+	} else {
+		m.writeStaleMark(true, func(time.Time) {})
+	}
+	return becomesStale
+}
+
 // hasLostSignature reports whether the sorted signers of a certified epoch prove a rollback.
 // A validator signs a report or a checkpoint vote of an epoch only after it has stored the previous checkpoint.
 func (m *Machine) hasLostSignature(epoch uint64, signers []protocol.ValidatorIndex) bool {
-	if m.isStale() || m.ignoresRollbackProofs() || epoch <= m.getTestedNumber()+1 || epoch <= m.cosigning.lastEpoch {
+	if !m.needsRollbackProof() || epoch <= m.getTestedNumber()+1 || epoch <= m.cosigning.lastEpoch {
 		return false
 	}
 	_, isSigner := slices.BinarySearch(signers, m.config.Self)
@@ -108,10 +123,7 @@ func (m *Machine) DetectLostSignature(bundle *checkpoint.Bundle) bool {
 	}
 	epoch := bundle.Certificate.Epoch
 	isProof := m.hasLostSignature(epoch, bundle.Certificate.Signers) || m.hasLostSignature(epoch, bundle.Proposal.Reporters)
-	if isProof {
-		m.becomeMarkingStale()
-	}
-	return isProof
+	return isProof && m.recordRollbackProof()
 }
 
 // findHighestReply returns the highest number among the replies of the stale test, once there are enough.

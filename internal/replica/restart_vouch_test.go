@@ -72,3 +72,22 @@ func TestRecoveryKeepsTheFinalPaymentOfASurvivorThatStartsLate(t *testing.T) {
 		n.requireSpender(listRange(0, len(n.replicas)), 5, spend)
 	})
 }
+
+// KB1774: every copy is stale from its first start on.
+func TestStaleCopyStoresAProofOfItsRollbackBeforeItCatchesUp(t *testing.T) {
+	for _, isOld := range []bool{true, false} {
+		runWithBothReservations(t, []int{6}, func(t *testing.T, n *testNetwork) {
+			oldCopy := n.disks[0].copyAfterPowerLoss()
+			n.runCheckpointCount(1, 4)
+			if n.stopValidator(0); isOld {
+				n.disks[0] = oldCopy
+			}
+			n.runCheckpointCount(1, 2)
+			n.disks[0].isStale = true
+			storedCount := len(n.disks[0].bundles)
+			n.waitUntil("a vote", n.startValidator(0).isVoting)
+			require.Equal(t, isOld, n.disks[0].staleMarkNumber > 0)
+			require.LessOrEqual(t, n.disks[0].staleMarkNumber, storedCount+1)
+		})
+	}
+}

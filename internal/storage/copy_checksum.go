@@ -68,11 +68,9 @@ func hashVotes(fileSystem vfs.FS, directory string) (string, error) {
 	return hex.EncodeToString(hash.Sum(nil)[:checksumBytes]), nil
 }
 
-// hasOriginalSeal reports whether the seal is the file that the validator has created, whatever its attributes. It is true before version 4.
+// hasOriginalSeal is false after a restore over the old files too, and so after a change of a crashed validator's attributes. It is true before version 4.
 func hasOriginalSeal(fileSystem vfs.FS, directory string, found metadata) bool {
-	path := getSealPath(fileSystem, directory, found.sealNumber)
-	actual, err := readFileIdentity(fileSystem, path)
-	return found.version < 4 || err == nil && actual.inode == found.seal.inode && (!actual.isOnDisk() || readBirthNanos(path) == found.sealBirthNanos)
+	return found.version < 4 || checkSeal(fileSystem, directory, found, readDurableEnd(fileSystem, directory, found)) == nil
 }
 
 // copyMark describes a copy as it was before its first start. The zero value is that of an original.

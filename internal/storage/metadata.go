@@ -160,13 +160,13 @@ func (s *Store) SetStale(isStale bool) error {
 	s.metadataMutex.Lock()
 	defer s.metadataMutex.Unlock()
 	return s.runWrite(func() error {
-		if s.metadata.isStale == isStale {
-			return nil
-		}
 		if isStale {
 			if err := s.markRollback(); err != nil {
 				return err
 			}
+		}
+		if s.metadata.isStale == isStale {
+			return nil
 		}
 		if s.metadata.isStale, s.metadata.storedNumber = isStale, s.storedNumber.Load(); !isStale {
 			s.metadata.recoveredNumber = s.metadata.storedNumber

@@ -82,3 +82,30 @@ func TestCopyOfAStoppedValidatorNeedsNoChecksumButMatchesAGivenOne(t *testing.T)
 	require.NoError(t, storage.Vouch(d.options.Directory))
 	d.requireStale(false)
 }
+
+// KB1774
+func TestCopyIsNotVouchedAsCurrentAfterAProofOfItsRollback(t *testing.T) {
+	d := newRealDirectory(t)
+	d.stopStore(d.runVotes(""), false)
+	d.runShell(copyScript)
+	store, recovery := storagetest.OpenStore(t, d.options)
+	require.True(t, recovery.IsStale)
+	require.NoError(t, store.SetStale(true))
+	require.NoError(t, store.Close())
+	require.ErrorIs(t, storage.Vouch(d.options.Directory), storage.ErrIncomplete)
+}
+
+// KB1775: the restore keeps the inode and the birth time of the seal.
+func TestBackupOfARunningValidatorOverItsFilesIsAnUnverifiedCopy(t *testing.T) {
+	for _, startCount := range []int{0, 2} {
+		d := newRealDirectory(t)
+		d.stopStore(d.runVotes("cp -Rp data backup"), true)
+		d.runShell("cp -Rp backup/. data")
+		for range startCount {
+			d.requireStale(true)
+		}
+		_, err := storage.ComputeChecksum(d.options.Directory)
+		require.ErrorIs(t, err, storage.ErrCopied)
+		require.ErrorIs(t, storage.Vouch(d.options.Directory), storage.ErrUnverifiedCopy)
+	}
+}
