@@ -10,20 +10,30 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestReadmeNamesExactlyTheOpenLossesAndWrongAnswers(t *testing.T) {
+// listBugIDs returns the distinct first submatches of pattern.
+func listBugIDs(text, pattern string) (ids []string) {
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		ids = append(ids, match[1])
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+func TestReadmeNamesExactlyTheOpenBugsAndTheLossesFirst(t *testing.T) {
+	const rowPattern, idPattern = `(?m)^\| \[(KB\d+)\]`, `(KB\d+)`
 	page, err := os.ReadFile("../../docs/known-issues.md")
 	require.NoError(t, err)
-	var listedIDs []string
-	for section := range strings.SplitSeq(string(page), "## ") {
-		if strings.HasPrefix(section, "Losses and wrong answers") {
-			for _, row := range regexp.MustCompile(`(?m)^\| \[(KB\d+)\]`).FindAllStringSubmatch(section, -1) {
-				listedIDs = append(listedIDs, row[1])
-			}
-		}
-	}
-	slices.Sort(listedIDs)
 	readme, err := os.ReadFile("../../README.md")
 	require.NoError(t, err)
-	require.ElementsMatch(t, slices.Compact(listedIDs), regexp.MustCompile(`KB\d+`).FindAllString(string(readme), -1),
-		"README.md (list B) must name each loss and wrong answer of docs/known-issues.md (list A) once")
+	require.ElementsMatch(t, listBugIDs(string(page), rowPattern), listBugIDs(string(readme), idPattern),
+		"README.md (list B) must name each bug of docs/known-issues.md (list A)")
+
+	var lossRows string
+	for section := range strings.SplitSeq(string(page), "## ") {
+		if strings.HasPrefix(section, "Losses and wrong answers") {
+			lossRows += section
+		}
+	}
+	losses, _, _ := strings.Cut(string(readme), "These lose nothing:")
+	require.ElementsMatch(t, listBugIDs(lossRows, rowPattern), listBugIDs(losses, idPattern), "README.md (list B) must start with the losses and wrong answers (list A)")
 }
