@@ -70,8 +70,11 @@ func (f *networkFixture) vouchAtCheckpoint(minNumber uint64, indexes []int) {
 	}
 	f.KillValidators(indexes...)
 	for _, index := range indexes {
-		// With these flags, only the other validators' answers protect their checkpoints.
-		result := runVoltra(f.t, "node", "vouch", "--config", f.GetManifest().Validators[index].ConfigPath, "--accept-lost-votes", "--restart-from-genesis", "--skip-offline")
+		arguments := []string{"node", "vouch", "--config", f.GetManifest().Validators[index].ConfigPath, "--accept-lost-votes"}
+		if minNumber == 0 { // The operator ignores the manual, so only the other validators' answers protect their checkpoints.
+			arguments = append(arguments, "--restart-from-genesis", "--skip-offline")
+		}
+		result := runVoltra(f.t, arguments...)
 		require.Zero(f.t, result.exitCode, result.stderr)
 	}
 	require.NoError(f.t, f.StartValidators(indexes...))

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,17 +18,19 @@ import (
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/inputfile"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
 type genesisFlags struct {
 	balancesPath, outputPath, time, minFirstDeposit string
 	expectedSupply, expectedAccountCount            string
-	peakRate                                        int
+	peakRate, wireVersion                           int
 }
 
 type genesisOutput struct {
 	NetworkID      payment.NetworkID `json:"network_id"`
+	WireVersion    int               `json:"wire_version"`
 	GenesisPath    string            `json:"genesis_path"`
 	AccountsPath   string            `json:"accounts_path"`
 	ValidatorCount int               `json:"validator_count"`
@@ -46,7 +49,8 @@ func newGenesisCommand() *cobra.Command {
 			"A file with anything else, such as other columns, title rows or zero padding, needs --expected-supply\n" +
 			"and --expected-account-count.\n\n" +
 			"The outputs are the genesis file and, in the same directory, an accounts file. Validators need both\n" +
-			"and terminals only the first. The same inputs and --time give the same files. No file is overwritten.",
+			"and terminals only the first. The same inputs, --time and --wire-version give the same files.\n" +
+			"No file is overwritten.",
 		Example: "  voltra genesis create descriptors/*.json --balances balances.csv --output network/genesis.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, descriptorPaths []string) error {
@@ -55,8 +59,8 @@ func newGenesisCommand() *cobra.Command {
 				return err
 			}
 			return cli.Print(command, output, fmt.Sprintf(
-				"Network ID:    %s\nValidators:    %d (up to %d can be faulty)\nAccounts:      %d\nTotal supply:  %s\nGenesis file:  %s\nAccounts file: %s",
-				output.NetworkID, output.ValidatorCount, output.FaultyCount, output.AccountCount,
+				"Network ID:    %s\nWire version:  %d\nValidators:    %d (up to %d can be faulty)\nAccounts:      %d\nTotal supply:  %s\nGenesis file:  %s\nAccounts file: %s",
+				output.NetworkID, output.WireVersion, output.ValidatorCount, output.FaultyCount, output.AccountCount,
 				payment.FormatAmount(output.TotalSupply), output.GenesisPath, output.AccountsPath))
 		},
 	}
@@ -67,6 +71,7 @@ func newGenesisCommand() *cobra.Command {
 	create.Flags().StringVar(&flags.time, "time", "", "time of the genesis in RFC 3339, not in the future (default: now)")
 	create.Flags().StringVar(&flags.minFirstDeposit, "min-first-deposit", "1.00", "smallest amount that creates an account, which every validator then stores for ever")
 	create.Flags().IntVar(&flags.peakRate, "peak-rate", genesis.DefaultPeakRate, "payments per second at peak load, which sets the batch size limit")
+	create.Flags().IntVar(&flags.wireVersion, "wire-version", 0, "wire version at which the network starts, which all of its genesis files must share (default: the highest, or 9 with --time)")
 	group := &cobra.Command{Use: "genesis", Short: "Create the genesis of a new network"}
 	group.AddCommand(create)
 	return group
@@ -83,7 +88,11 @@ func (f genesisFlags) parseOptions() (options genesis.Options, err error) {
 		return options, fmt.Errorf("--min-first-deposit: %w", err)
 	}
 	genesisTime := time.Now().Truncate(time.Second)
+	if options.WireVersion = f.wireVersion; f.wireVersion != 0 && !wire.GetSupportedVersions().Contains(f.wireVersion) {
+		return options, fmt.Errorf("--wire-version is %d, and this binary supports %s", f.wireVersion, wire.GetSupportedVersions())
+	}
 	if f.time != "" {
+		options.WireVersion = cmp.Or(f.wireVersion, wire.Version9) // Each release then writes the same file for the same flags.
 		if genesisTime, err = time.Parse(time.RFC3339, f.time); err != nil {
 			return options, fmt.Errorf("--time is %q, expected RFC 3339 such as 2026-01-31T09:00:00Z", f.time)
 		}
@@ -176,7 +185,7 @@ func createGenesis(flags genesisFlags, descriptorPaths []string) (*genesisOutput
 		return nil, err
 	}
 	return &genesisOutput{
-		NetworkID: g.NetworkID, GenesisPath: flags.outputPath, AccountsPath: accountsPath, ValidatorCount: len(g.Validators),
+		NetworkID: g.NetworkID, WireVersion: g.WireVersion, GenesisPath: flags.outputPath, AccountsPath: accountsPath, ValidatorCount: len(g.Validators),
 		FaultyCount: g.Parameters.FaultyCount, AccountCount: accounts.Count, TotalSupply: accounts.TotalSupply,
 	}, nil
 }

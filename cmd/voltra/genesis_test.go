@@ -9,11 +9,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"voltra.dev/voltra/internal/accountfile"
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -75,6 +78,17 @@ func TestGenesisCreateIsReproducibleAndNeverOverwrites(t *testing.T) {
 	}
 }
 
+// KB1776: a genesis of an existing network is created again.
+func TestGenesisWithAGivenTimeHasTheWireVersionOfEarlierReleases(t *testing.T) {
+	for flags, expected := range map[string]int{"": wire.Version9, "--wire-version 10": wire.Version10} {
+		code, output := runGenesisCreate(writeGenesisInputs(t, nil), strings.Fields(flags)...)
+		require.Zero(t, code, output)
+		g, err := genesis.Load("genesis.json")
+		require.NoError(t, err)
+		require.Equal(t, expected, g.WireVersion, flags)
+	}
+}
+
 func TestGenesisCreateRejectsInvalidInput(t *testing.T) {
 	for expected, test := range map[string]struct {
 		editLast func(*genesis.Validator)
@@ -86,6 +100,7 @@ func TestGenesisCreateRejectsInvalidInput(t *testing.T) {
 		"3.json: public_key is not":                  {editLast: func(v *genesis.Validator) { v.PublicKey = [32]byte{1} }},
 		"descriptor balances.csv":                    {flags: []string{"balances.csv"}},
 		"0.json: no header":                          {flags: []string{"--balances", "0.json"}},
+		"this binary supports":                       {flags: []string{"--wire-version", "8"}},
 		"from 1970 to now":                           {flags: []string{"--time", "2999-01-01T00:00:00Z"}},
 	} {
 		code, output := runGenesisCreate(writeGenesisInputs(t, test.editLast), test.flags...)

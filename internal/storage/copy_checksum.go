@@ -68,9 +68,9 @@ func hashVotes(fileSystem vfs.FS, directory string) (string, error) {
 	return hex.EncodeToString(hash.Sum(nil)[:checksumBytes]), nil
 }
 
-// hasOriginalSeal is false after a restore over the old files too, and so after a change of a crashed validator's attributes. It is true before version 4.
+// hasOriginalSeal is false after a restore over the old files too, and so after a change of a crashed validator's attributes. It is true in versions 1 to 3.
 func hasOriginalSeal(fileSystem vfs.FS, directory string, found metadata) bool {
-	return found.version < 4 || checkSeal(fileSystem, directory, found, readDurableEnd(fileSystem, directory, found)) == nil
+	return found.version > 0 && found.version < 4 || checkSeal(fileSystem, directory, found, readDurableEnd(fileSystem, directory, found)) == nil
 }
 
 // copyMark describes a copy as it was before its first start. The zero value is that of an original.

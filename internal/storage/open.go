@@ -120,7 +120,7 @@ func (o *opener) checkIdentity() error {
 		return fmt.Errorf("%w: it was written by validator %d of network %x, and this is validator %d of network %x",
 			ErrWrongIdentity, found.self, found.network[:], expected.self, expected.network[:])
 	case found.laterWireVersionCount != expected.laterWireVersionCount: // A replay by other rules would look like damage.
-		return fmt.Errorf("%w: its network began with wire version %d, and wire_version in the genesis file is %d; restore the unedited file",
+		return fmt.Errorf("%w: it was written for a genesis with wire version %d, and this one has %d; use the other validators' genesis file, and an empty directory if this one was written for another",
 			ErrWrongIdentity, wire.Version9+found.laterWireVersionCount, o.options.Genesis.WireVersion)
 	default:
 		o.metadata = found

@@ -31,6 +31,6 @@ func TestDirectoryOpensWithNoOtherWireVersionOfItsGenesis(t *testing.T) {
 		options.Genesis = new(*chain.Genesis)
 		options.Genesis.WireVersion++
 		_, _, err := storage.Open(options)
-		require.ErrorContains(t, err, "restore the unedited file")
+		require.ErrorContains(t, err, "for a genesis with wire version 9, and this one has 10")
 	})
 }

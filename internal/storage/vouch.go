@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -77,10 +78,11 @@ func runOnStoppedDirectory(directory string, run func(fileSystem vfs.FS, found m
 		return fmt.Errorf("it is not the data directory of a validator that has run: %w", err)
 	}
 	lock, err := lockDirectory(fileSystem, directory)
-	if err != nil {
+	if err == nil {
+		defer func() { err = errors.Join(err, lock.Close()) }()
+	} else if !errors.Is(err, syscall.EROFS) { // No validator runs on a read-only file system.
 		return fmt.Errorf("stop the validator first: %w", err)
 	}
-	defer func() { err = errors.Join(err, lock.Close()) }()
 	found, err := readMetadata(fileSystem, directory)
 	if err != nil {
 		return err

@@ -109,3 +109,11 @@ func TestBackupOfARunningValidatorOverItsFilesIsAnUnverifiedCopy(t *testing.T) {
 		require.ErrorIs(t, storage.Vouch(d.options.Directory), storage.ErrUnverifiedCopy)
 	}
 }
+
+func TestCopyWithoutMetadataIsUnverified(t *testing.T) {
+	d := newRealDirectory(t)
+	d.stopStore(d.runVotes("cp -Rp data backup"), true)
+	d.runShell("rm -r data backup/metadata; mv backup data")
+	d.requireStale(true)
+	require.Error(t, storage.Vouch(d.options.Directory))
+}

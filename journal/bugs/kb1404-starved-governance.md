@@ -15,6 +15,6 @@ Entries are verified again for each checkpoint, lazily and in a job, because one
 - Charging only what left the own pool: in a large network a validator rarely leads, and has seen none of the flood.
 - Charging every signed operation: a faulty leader could repeat an honest seat's late approval, which never advances its counter.
 
-**Limit.** A proposal has 64 slots, so 400 faulty seats still delay a small operation by up to 7 proposals, once. A restart forgets the use.
+**Limit.** A proposal has 64 slots, so 400 faulty seats still delay a small operation by up to 7 proposals for each of their counters, once. A reviewer corrected the first claim of 7 in all. One slot for each seat would let a stolen voting key hold back its operator. A restart forgets the use.
 
 **Tests.** `TestFaultySeatsCannotExcludeTheOperationsOfOtherSeats`, `TestManyFaultySeatsDelayAnOperationByFewProposals` and `TestOnlyAValidOperationCostsItsAuthorAndOnlyOnce`.
