@@ -11,12 +11,15 @@ import (
 // A peer can have moved without a change of its configured address. While that does not answer, up to two *alternates* are tried
 // beside it: the source of the peer's last initiation, and a hint of the host. An alternate carries data only after the peer has
 // acknowledged a probe to it, and only until a configured address answers again. So a false one displaces nothing,
-// and a second process with the peer's key gets no session while the first one answers.
+// and a second process with the peer's key has no session while the first one answers.
 const (
 	alternateSource = iota
 	alternateHint
 	alternateCount
 )
+
+// firstRecordIndex is the pathFrame.addressIndex of the first record in probeRecords. It exceeds the indexes of a search.
+const firstRecordIndex = 128
 
 // minSourceUptime gives a configured address as long to answer the first handshake as it has for a check.
 const minSourceUptime = maxSilentCount * probeTimeout
@@ -25,9 +28,15 @@ func containsAddress(addresses []*socketAddress, address *socketAddress) bool {
 	return slices.ContainsFunc(addresses, func(other *socketAddress) bool { return *other == *address })
 }
 
+func (p *peer) listRecords() []*socketAddress {
+	if records := p.records.Load(); records != nil {
+		return *records
+	}
+	return nil
+}
+
 func (p *peer) isConfigured(address *socketAddress) bool {
-	records := p.records.Load()
-	return records != nil && containsAddress(*records, address)
+	return containsAddress(p.listRecords(), address)
 }
 
 func (p *peer) listAlternates() (addresses []*socketAddress) {
@@ -53,11 +62,8 @@ func (p *peer) listAddresses() []*socketAddress {
 	if used == nil {
 		return nil
 	}
-	addresses, others := []*socketAddress{used}, p.listAlternates()
-	if records := p.records.Load(); records != nil {
-		others = slices.Concat(*records, others)
-	}
-	for _, address := range others {
+	addresses := []*socketAddress{used}
+	for _, address := range slices.Concat(p.listRecords(), p.listAlternates()) {
 		if !containsAddress(addresses, address) {
 			addresses = append(addresses, address)
 		}
@@ -70,9 +76,33 @@ func (p *peer) setAlternate(slot int, address *socketAddress) {
 	p.address.CompareAndSwap(nil, address) // The host name can have no record.
 }
 
-func (p *peer) clearAlternates() {
+func (p *peer) hasAlternates() bool { return len(p.listAlternates()) > 0 }
+
+// dropAlternates makes record the only address in use, and answering, in which it has acknowledged a probe, the only session.
+// The other sessions can belong to a second process at an alternate, which gets no further handshake response.
+func (p *peer) dropAlternates(record *socketAddress, answering *session) {
+	p.isUnanswered.Store(false) // first, so that recordSource stores no new alternate
+	p.address.Store(record)
 	for slot := range p.alternates {
 		p.alternates[slot].Store(nil)
+	}
+	p.promotionMutex.Lock()
+	defer p.promotionMutex.Unlock()
+	p.current.Store(answering)
+	p.previous.Store(nil)
+	for slot := range p.unconfirmed {
+		p.unconfirmed[slot].Store(nil)
+	}
+}
+
+// probeRecords tests whether a process at a configured address has the current session of remote, if that has alternates.
+// The probes belong to no search, so their acknowledgments count even after a second process has opened a session or caused a search.
+func (t *Transport) probeRecords(remote *peer) {
+	if !remote.hasAlternates() {
+		return
+	}
+	for index, record := range remote.listRecords() {
+		t.sender.enqueuePathFrame(remote.index, record, pathFrame{frameType: frameProbe, addressIndex: uint8(firstRecordIndex + index), sizeBytes: minDatagramBytes})
 	}
 }
 

@@ -3,9 +3,11 @@ package transport
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -73,4 +75,33 @@ func TestHintYieldsToAConfiguredAddressThatAnswers(t *testing.T) {
 	require.NoError(t, first.SuggestAddress(t.Context(), 1, relayAddress))
 	require.Empty(t, remote.listAlternates())
 	exchangeMessages(t, first, second)
+}
+
+// KB1810: the second process keeps running, and its handshakes complete faster than those at the configured address.
+func TestConfiguredAddressDisplacesARunningSecondProcess(t *testing.T) {
+	configs := createConfigs(t, 2)
+	survivor, stopped := startPair(t, configs)
+	closeTransport(t, stopped)
+	moved := configs[1]
+	moved.ListenAddress = reserveAddress(t)
+	second := startTransport(t, moved)
+	waitForAlternate(t, survivor, second, moved.ListenAddress)
+	streamed := createPayload(wire.KindBundle, 1<<20)
+	sendPayloads(survivor, 1, streamed)
+	receiveMessages(t, second, 1)
+
+	configs[1].Link = linkFunction(func(protocol.ValidatorIndex) (time.Duration, bool) { return 100 * time.Millisecond, false })
+	returned := startTransport(t, configs[1])
+	waitUntil(t, "the alternate is dropped", func() bool {
+		sendPayloads(survivor, 1, wire.NewMessage(wire.KindProgress, 1))
+		return len(survivor.peers[1].listAlternates()) == 0
+	})
+	exchangeMessages(t, survivor, returned)
+	sendPayloads(survivor, 1, streamed)
+	require.Equal(t, streamed, receiveMessages(t, returned, 1)[0].Payload)
+
+	secondSession := second.peers[0].current.Load()
+	found, _ := survivor.peers[1].findSession(secondSession.id)
+	require.Nil(t, found, "the survivor still accepts the session of the second process")
+	require.Empty(t, survivor.GetReport().Paths[1].AlternateAddress)
 }

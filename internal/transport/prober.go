@@ -28,6 +28,8 @@ const (
 type pathEvent struct {
 	remote *peer
 	frame  pathFrame
+	// session has decrypted frame.
+	session *session
 	// hasOtherSource means that an initiation of remote has come from an unknown address.
 	hasOtherSource bool
 }
@@ -120,28 +122,36 @@ func (p *prober) handleEvent(now time.Duration, event pathEvent) {
 		}
 		return
 	}
-	if received.searchID != path.searchID || int(received.addressIndex) >= len(path.addresses) {
-		return
-	}
-	switch address, isActive := path.addresses[received.addressIndex], p.active[remote.index] != nil; {
-	case received.addressIndex > 0 && (isActive && path.search.passedBytes == 0 || path.prefersAddress(remote, address)):
+	switch address := path.findProbedAddress(remote, received); {
+	case address == nil:
+	case remote.isConfigured(address) && remote.hasAlternates():
+		remote.dropAlternates(address, event.session)
+		p.startSearch(now, remote, p.config.MaxDatagramBytes)
+	case p.active[remote.index] == nil || received.addressIndex >= firstRecordIndex:
+	case received.addressIndex > 0 && path.search.passedBytes == 0:
 		if remote.address.Store(address); !remote.isConfigured(address) {
 			p.config.Logger.Info("a peer answers only at another address than the configured one", "peer", remote.index,
 				"address", address.String(), "configured_address", p.config.Peers[remote.index].Address)
 		}
 		p.startSearch(now, remote, p.config.MaxDatagramBytes)
-	case received.addressIndex == 0 && isActive:
-		if remote.isConfigured(address) {
-			remote.clearAlternates()
-		}
+	case received.addressIndex == 0:
 		path.search.recordAcknowledgment(received.sizeBytes)
 		p.applySearch(now, remote)
 	}
 }
 
-// prefersAddress reports whether address is a configured one, and the one in use is not.
-func (s *pathState) prefersAddress(remote *peer, address *socketAddress) bool {
-	return remote.isConfigured(address) && !remote.isConfigured(s.addresses[0])
+// findProbedAddress returns the destination of the probe that acknowledgment repeats, or nil if that belongs to an earlier search.
+func (s *pathState) findProbedAddress(remote *peer, acknowledgment pathFrame) *socketAddress {
+	addresses, index := s.addresses, int(acknowledgment.addressIndex)
+	if index >= firstRecordIndex {
+		addresses, index = remote.listRecords(), index-firstRecordIndex
+	} else if acknowledgment.searchID != s.searchID {
+		return nil
+	}
+	if index >= len(addresses) {
+		return nil
+	}
+	return addresses[index]
 }
 
 // startCheck reports false if remote has no session or is being checked.
@@ -168,13 +178,16 @@ func (p *prober) startSearch(now time.Duration, remote *peer, targetBytes int) {
 func (p *prober) advanceSearch(now time.Duration, remote *peer) {
 	path := &p.paths[remote.index]
 	sizes := path.search.startAttempt(now)
+	if len(sizes) > 0 && len(path.addresses) > 0 && !remote.isConfigured(path.addresses[0]) {
+		p.probeRecords(remote)
+	}
 	for addressIndex, address := range path.addresses {
 		probe := pathFrame{frameType: frameProbe, searchID: path.searchID, addressIndex: uint8(addressIndex)}
 		if addressIndex == 0 {
 			for _, probe.sizeBytes = range sizes {
 				p.sender.enqueuePathFrame(remote.index, address, probe)
 			}
-		} else if len(sizes) > 0 && (path.search.passedBytes == 0 && path.search.silentCount >= 2 || path.prefersAddress(remote, address)) {
+		} else if len(sizes) > 0 && path.search.passedBytes == 0 && path.search.silentCount >= 2 {
 			probe.sizeBytes = minDatagramBytes
 			p.sender.enqueuePathFrame(remote.index, address, probe)
 		}

@@ -187,12 +187,12 @@ func (r *receiver) handleDataPacket(packet []byte) (isValid bool) {
 		r.prober.offerEvent(pathEvent{remote: remote})
 	}
 	if len(frames) > 0 && frames[0] == pathFrameMarker {
-		return r.handlePathFrame(remote, frames)
+		return r.handlePathFrame(remote, found, frames)
 	}
 	return r.handleFrames(remote, frames)
 }
 
-func (r *receiver) handlePathFrame(remote *peer, frames []byte) (isValid bool) {
+func (r *receiver) handlePathFrame(remote *peer, opener *session, frames []byte) (isValid bool) {
 	received, isValid := readPathFrame(frames)
 	if !isValid {
 		return false
@@ -210,7 +210,7 @@ func (r *receiver) handlePathFrame(remote *peer, frames []byte) (isValid bool) {
 	for _, address := range replyAddresses {
 		r.sender.enqueuePathFrame(remote.index, address, acknowledgment)
 	}
-	r.prober.offerEvent(pathEvent{remote: remote, frame: received})
+	r.prober.offerEvent(pathEvent{remote: remote, frame: received, session: opener})
 	return true
 }
 

@@ -168,5 +168,6 @@ func (t *Transport) promoteSession(remote *peer, confirmed *session) {
 	remote.isSessionDoubted.Store(false)
 	t.counters.handshakeCount.Add(1)
 	t.sender.enqueueControl(remote.index, nil)
+	t.probeRecords(remote)
 	t.prober.offerEvent(pathEvent{remote: remote})
 }

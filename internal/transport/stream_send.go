@@ -150,7 +150,7 @@ func (s *streams) serveOutbound(remote *peer, stream *outboundStream) {
 		}
 		// A connection that was open before can belong to the peer's previous process, so its failure is retried.
 		err := net.ErrClosed
-		if writer != nil {
+		if writer != nil && !writer.hasDroppedAlternate(remote) {
 			err = writer.writeMessage(message.payload, s.counters)
 		}
 		if err != nil && s.getUptime()-message.dueTime < streamTimeout {
@@ -177,24 +177,35 @@ type streamWriter struct {
 	connection net.Conn
 	session    *session
 	record     []byte
+	// alternate is the address of the connection, or nil if that is a configured one.
+	alternate *socketAddress
+}
+
+// hasDroppedAlternate reports whether the connection leads to an alternate that is no longer in use. A second process can still read it.
+func (w *streamWriter) hasDroppedAlternate(remote *peer) bool {
+	return w.alternate != nil && *w.alternate != *remote.address.Load()
 }
 
 // chooseDialAddress prefers the address that answers probes. After a failure of a record, the dialer tries all records in turn.
-func (s *streams) chooseDialAddress(remote *peer) string {
-	if used := remote.address.Load(); used != nil && (remote.streamFailureEnd.Load() == 0 || !remote.isConfigured(used)) {
-		return used.String()
+func (s *streams) chooseDialAddress(remote *peer) (address string, alternate *socketAddress) {
+	switch used := remote.address.Load(); {
+	case used != nil && !remote.isConfigured(used):
+		return used.String(), used
+	case used != nil && remote.streamFailureEnd.Load() == 0:
+		return used.String(), nil
 	}
-	return s.config.Peers[remote.index].Address
+	return s.config.Peers[remote.index].Address, nil
 }
 
 // dialStream opens a stream, which is closed when lifetime ends.
 func (s *streams) dialStream(lifetime context.Context, remote *peer) (*streamWriter, error) {
 	dialer := net.Dialer{Timeout: streamTimeout, Control: configureStream}
-	connection, err := dialer.DialContext(lifetime, "tcp", s.chooseDialAddress(remote))
+	address, alternate := s.chooseDialAddress(remote)
+	connection, err := dialer.DialContext(lifetime, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	writer := &streamWriter{connection: connection}
+	writer := &streamWriter{connection: connection, alternate: alternate}
 	stopClosing := context.AfterFunc(lifetime, writer.closeConnection)
 	if writer.session, err = s.initiateStream(remote, connection); err != nil {
 		stopClosing()
