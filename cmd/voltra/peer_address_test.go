@@ -51,6 +51,17 @@ func (f *membershipFixture) prepareNewHost(index int) (address string) {
 	return addresses[0]
 }
 
+// admitGenesisKey passes a motion that admits a removed validator of the genesis again.
+func (f *membershipFixture) admitGenesisKey(index int) {
+	t, validator, requestPath := f.t, f.GetManifest().Validators[index], f.getPath("request.json")
+	descriptor, err := json.Marshal(f.Genesis.Validators[index])
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(validator.ConfigPath), descriptorFileName), descriptor, 0o600))
+	result := runVoltra(t, "validator", "join", "--config", validator.ConfigPath, "--output", requestPath, "--operator-key", deriveWalletKey(9).GetAddress().String())
+	require.Zero(t, result.exitCode, result.stderr)
+	f.passMotion(f.keyPaths[:4], "admit", requestPath)
+}
+
 // KB1402.
 func TestFalseAddressesOfAJoinURLOverrideNothing(t *testing.T) {
 	t.Parallel()
@@ -129,7 +140,7 @@ func TestExpelledKeyIsAdmittedAgain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newMembershipFixture(startFastNetwork(t, 7))
-			validator, requestPath := f.GetManifest().Validators[expelled], f.getPath("request.json")
+			validator := f.GetManifest().Validators[expelled]
 			f.passMotion(f.keyPaths[:f.Genesis.Parameters.Quorum], "expel", fmt.Sprint(expelled))
 			f.waitUntilUnseated(expelled, 1)
 			editConfigFile(t, validator.ConfigPath, func(edited *config.Config) { edited.Transport.JoinURLs = f.urls[:1] })
@@ -140,12 +151,7 @@ func TestExpelledKeyIsAdmittedAgain(t *testing.T) {
 				require.NoError(t, f.StartValidators(expelled))
 			}
 
-			descriptor, err := json.Marshal(f.Genesis.Validators[expelled])
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(validator.ConfigPath), descriptorFileName), descriptor, 0o600))
-			result := runVoltra(t, "validator", "join", "--config", validator.ConfigPath, "--output", requestPath, "--operator-key", deriveWalletKey(9).GetAddress().String())
-			require.Zero(t, result.exitCode, result.stderr)
-			f.passMotion(f.keyPaths[:4], "admit", requestPath)
+			f.admitGenesisKey(expelled)
 			f.waitUntilVoting(expelled)
 		})
 	}

@@ -59,6 +59,9 @@ type Guard struct {
 // NewGuard returns a Guard that has not acquired the register.
 func NewGuard(config Config) *Guard { return &Guard{config: config} }
 
+// SetConfig replaces the configuration, for another connection to the same register. The Guard keeps what it has written, so a fenced one stays fenced.
+func (g *Guard) SetConfig(config Config) { g.config = config }
+
 // CheckRegister returns the error that AcquireRegister would return for any data directory. It writes nothing.
 func (g *Guard) CheckRegister() error {
 	value, err := g.loadValue()

@@ -37,7 +37,8 @@ func (n *node) openGuard() (closeRegister func(), err error) {
 		return nil, err
 	}
 	hostname, _ := os.Hostname() // The name only helps an operator to find the process.
-	n.guard = fencing.NewGuard(fencing.Config{
+	n.guard = n.processGuard
+	n.guard.SetConfig(fencing.Config{
 		Register: register, Owner: fmt.Sprintf("%s/%d/%s", hostname, os.Getpid(), rand.Text()),
 		RetryInterval: registerRequestTimeout, ObserveRequest: n.observeRegisterRequest,
 	})

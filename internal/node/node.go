@@ -97,6 +97,9 @@ type node struct {
 	// result receives the first of the sessions' result and a write timeout.
 	result chan error
 
+	// processGuard outlives this node, which has one peer ID. openGuard configures it.
+	processGuard *fencing.Guard
+
 	keyringMutex sync.Mutex
 	keyrings     map[uint64]*keyring.Keyring // by configuration number
 
@@ -112,15 +115,16 @@ func Run(ctx context.Context, options Options) error {
 	if err := options.Config.Validate(); err != nil {
 		return err
 	}
+	guard := fencing.NewGuard(fencing.Config{}) // A new Guard for each peer ID would take the register back from a standby.
 	for {
-		if err := runWithIdentity(ctx, options); !errors.Is(err, errPeerIDChanged) {
+		if err := runWithIdentity(ctx, options, guard); !errors.Is(err, errPeerIDChanged) {
 			return err
 		}
 	}
 }
 
 // runWithIdentity is Run under one peer ID.
-func runWithIdentity(ctx context.Context, options Options) (err error) {
+func runWithIdentity(ctx context.Context, options Options, guard *fencing.Guard) (err error) {
 	waiting := options
 	waiting.Logger = cmp.Or(options.Logger, options.Config.Log.NewLogger(os.Stderr))
 	identity, needsAdmission, err := loadStoredIdentity(options.Config, waiting.Logger)
@@ -136,6 +140,7 @@ func runWithIdentity(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	n.processGuard = guard
 	go n.stderr.writeLines(os.Stderr, func(lineCount int64) {
 		n.logger.Warn("log lines were dropped, because stderr was blocked", "line_count", lineCount)
 	})

@@ -183,7 +183,7 @@ func (n *node) checkPeerID() error {
 	}
 	isIsolated := answeringCount <= view.members.Parameters.FaultyCount && time.Since(n.health.startTime) >= startDuration
 	peerID, hasChanged := n.findNewPeerID(n.peers.applied.Load().state, n.peers.hints.Load(), isIsolated)
-	if !hasChanged || errors.Is(n.health.getRegisterFailure(), fencing.ErrFenced) { // A restart would fence the successor.
+	if !hasChanged || errors.Is(n.health.getRegisterFailure(), fencing.ErrFenced) { // A restart would reopen the transport.
 		return nil
 	}
 	n.logger.Warn("the peers know this validator's key by another peer ID, so it restarts", "peer_id", peerID)
