@@ -120,11 +120,30 @@ func TestRepeatedRequestGetsItsVoucherAfterATopUpAndACapture(t *testing.T) {
 	})
 }
 
-// The first format has a voucher of an earlier expiry, and lacks a lock whose answer was lost.
+// KB1820. The deadline 0 is that of an open that has ended before its lock, and the other one is that of a backup.
+func TestReserveFileOfTheFirstFormatAdoptsNoLaterLock(t *testing.T) {
+	for _, isBackup := range []bool{false, true} {
+		runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+			var deadline int64
+			if isBackup {
+				deadline = time.Now().Add(time.Hour).Unix()
+			}
+			f.requireReserve("reserve", 2000, 2*time.Hour)
+			require.NoError(t, os.WriteFile(f.getFile("stale").Path, fmt.Appendf(nil, `{"format":"voltra/reserve-file/1","network_id":"%s",`+
+				`"reserve":{"owner":"%s","operator":"%s","voucher_key":"%[2]s"},"checkpoint":{"number":7,"cutoff":"2000-01-01T00:00:00Z"},"balance":"2000",`+
+				`"deadline":%[4]d}`, f.GetID(), f.reserve.Owner, f.reserve.Operator, deadline), 0o600))
+			_, err := f.openReserve("stale", 2000, time.Now().Add(time.Hour))
+			require.ErrorIs(t, err, ErrReserveLocked, "deadline %d", deadline)
+			require.Error(t, f.endorseReserve("stale"))
+			time.Sleep(2 * time.Hour)
+			f.requireReserve("stale", 2000, testTerm)
+		})
+	}
+}
+
 func TestReserveFileOfTheFirstFormatContinues(t *testing.T) {
 	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
-		f.requireReserve("reserve", 2000, testTerm)
-		deadline := uint64(time.Now().Add(time.Hour).Unix())
+		deadline := uint64(requireValue(f.openReserve("reserve", 2000, time.Now().Add(time.Hour))).Deadline.Unix())
 		endorsement := requireValue(transportKey.SignEndorsement(f.GetID(), f.reserve, 2000, deadline).MarshalText())
 		require.NoError(t, os.WriteFile(f.getFile("reserve").Path, fmt.Appendf(nil, `{"format":"voltra/reserve-file/1","network_id":"%s",`+
 			`"reserve":{"owner":"%s","operator":"%s","voucher_key":"%[2]s"},"checkpoint":{"number":7,"cutoff":"2000-01-01T00:00:00Z"},"balance":"2000",`+

@@ -32,8 +32,6 @@ type reserveState struct {
 	Endorsement *payment.Endorsement `json:"endorsement,omitempty"`
 	// EarlierEndorsements holds those of Vouchers with other expiries.
 	EarlierEndorsements []payment.Endorsement `json:"earlier_endorsements,omitempty"`
-	// HasUnrecordedLock means that a file of the first format can have sent a lock beyond Deadline.
-	HasUnrecordedLock bool `json:"unrecorded_lock,omitempty"`
 	// Deposit and Lock are recorded before they are sent, and until Checkpoint reflects their outcomes.
 	Deposit *pendingDeposit `json:"deposit,omitempty"`
 	Lock    *pendingLock    `json:"lock,omitempty"`
@@ -89,20 +87,16 @@ type reserveEvidence struct {
 
 // decodeReserveState migrates a file of the first format.
 func decodeReserveState(content []byte) (*reserveState, error) {
-	var stored struct {
-		reserveState
-		IsUnclaimed bool `json:"unclaimed"` // only in the first format
-	}
+	var stored reserveState
 	hasChecksum, err := statefile.DecodeObject(content, &stored)
 	switch {
 	case errors.Is(err, statefile.ErrChecksum) || err == nil && stored.Format == reserveFileFormat && !hasChecksum:
 		return nil, fmt.Errorf("%w; it signs nothing, so open a new reserve file after the deadline", statefile.ErrChecksum)
 	case err != nil || stored.Format != reserveFileFormat && stored.Format != firstReserveFileFormat:
 		return nil, fmt.Errorf("it is damaged, or is not a reserve file of the format %s", reserveFileFormat)
-	case stored.Format == firstReserveFileFormat:
-		stored.Format, stored.HasUnrecordedLock = reserveFileFormat, !stored.IsUnclaimed
 	}
-	return &stored.reserveState, nil
+	stored.Format = reserveFileFormat
+	return &stored, nil
 }
 
 // sumUncaptured returns the number and the amount of the vouchers that can still lower Balance.
@@ -238,10 +232,6 @@ func (s *reserveState) applyEvidence(evidence *reserveEvidence, now time.Time) (
 		voucher := payment.Voucher{Number: record.Number, ExpiresAt: record.ExpiresAt}
 		record.IsCaptured = record.IsCaptured || !voucher.IsCapturable(evidence.registers[int(record.Number/payment.VouchersPerRegister)])
 	}
-	if s.HasUnrecordedLock && (s.Deadline == 0 || int64(s.Deadline) > now.Unix()) { // No other file can have claimed the reserve.
-		s.Deadline = max(s.Deadline, evidence.deadline)
-	}
-	s.HasUnrecordedLock = false
 	if hasOtherSigner = s.Lock == nil && (s.hasForeignLock(evidence, now) || s.hasForeignCapture(evidence)); hasOtherSigner {
 		s.Deadline = 0
 		s.replaceEndorsement(nil)

@@ -38,13 +38,25 @@ test("a restored or damaged storage signs no number again", async (context) => {
   await assert.rejects(ledger.openStorage(createStorage([storage.lines[0].replace('"used_count":1', '"used_count":0')])), /damaged/);
 });
 
+test("KB1820: a storage of the first format adopts no later lock", async (context) => {
+  const [ledger, storage] = [await startLedger(context), createStorage()];
+  const original = await ledger.openStorage(storage);
+  await ledger.fundReserve(original, 2000n, HOUR_SECONDS);
+  const { network_id, reserve: terms, checkpoint, balance, deadline: backupDeadline } = JSON.parse(storage.lines[0]);
+  await ledger.fundReserve(original, 2000n, 2 * HOUR_SECONDS);
+  for (const deadline of [0, backupDeadline]) {
+    const stale = await ledger.openStorage(createStorage([JSON.stringify({ format: "voltra/reserve-file/1", network_id, reserve: terms, checkpoint, balance, deadline })]));
+    await assert.rejects(ledger.fundReserve(stale, 2000n, HOUR_SECONDS), { code: "locked" });
+    await assert.rejects(takeFare(stale, 1n), { code: "not_endorsed" });
+  }
+});
+
 test("a storage of the first format continues", async (context) => {
   const [ledger, storage] = [await startLedger(context), createStorage()];
   const original = await ledger.openStorage(storage);
   await ledger.fundReserve(original, 2000n, HOUR_SECONDS);
   await takeFare(original, 200n);
   const { network_id, reserve: terms, checkpoint, balance, deadline, endorsement, vouchers, registers } = JSON.parse(storage.lines[0]);
-  await ledger.fundReserve(original, 1800n, 2 * HOUR_SECONDS); // The first format has lost the answer to this lock.
   const line = JSON.stringify({ format: "voltra/reserve-file/1", network_id, reserve: terms, checkpoint, balance, deadline, endorsement, deposit_reference: voltra.createReference(), vouchers, registers });
   const migrated = await ledger.openStorage(createStorage([line]));
   assert.equal(voltra.parseVoucher((await takeFare(migrated, 300n)).voucher).number, 1);

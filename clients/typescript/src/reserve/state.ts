@@ -20,8 +20,6 @@ export interface ReserveState {
   endorsement?: string;
   /** Those of vouchers with other expiries. */
   earlier_endorsements?: string[];
-  /** A storage of the first format can have sent a lock beyond deadline. */
-  unrecorded_lock?: boolean;
   /** deposit and lock are recorded before they are sent, and until checkpoint reflects their outcomes. deposit is a whole request, so the ledger settles it once, and a proof of its target_balance replaces its outcome. */
   deposit?: { amount: string; reference: string; expires_at: number; last_epoch: number; target_balance: string };
   lock?: PendingLock;
@@ -52,13 +50,13 @@ export function createState(networkId: string, { owner, operator, voucherKey }: 
 
 /** Throws a RangeError unless lines hold the state of that reserve. It migrates the first format. */
 export function parseState(lines: string[], networkId: string, { owner, operator, voucherKey }: Reserve): ReserveState {
-  const { value: { unclaimed, deposit_reference: _, ...state }, hasChecksum } = parseObject<ReserveState & { unclaimed?: boolean; deposit_reference?: string }>(lines[0]!);
+  const { value: { unclaimed: _unclaimed, deposit_reference: _reference, ...state }, hasChecksum } = parseObject<ReserveState & { unclaimed?: boolean; deposit_reference?: string }>(lines[0]!);
   if (lines.length !== 1 || state.format !== (hasChecksum ? FORMAT : FIRST_FORMAT)) throw new RangeError(`the storage is damaged, or holds no reserve of the format ${FORMAT}`);
   const { reserve } = state;
   if (state.network_id !== networkId || reserve.owner !== owner || reserve.operator !== operator || reserve.voucher_key !== voucherKey) {
     throw new RangeError(`the storage belongs to another reserve: that of ${reserve.owner} for ${reserve.operator}, with the voucher key ${reserve.voucher_key}, on the network ${state.network_id}`);
   }
-  return { ...state, ...(!hasChecksum && { format: FORMAT, unrecorded_lock: !unclaimed }), vouchers: state.vouchers ?? [], registers: state.registers ?? [] };
+  return { ...state, format: FORMAT, vouchers: state.vouchers ?? [], registers: state.registers ?? [] };
 }
 
 export const listUncaptured = ({ vouchers }: ReserveState): ReserveState["vouchers"] => vouchers.filter(({ captured }) => !captured);

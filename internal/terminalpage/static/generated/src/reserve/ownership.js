@@ -41,9 +41,6 @@ export function applyEvidence(state, evidence, nowSeconds) {
         if (!isCapturable({ number: record.number, expiresAt: record.expires_at }, registers.get(getRegisterIndex(record.number)) ?? 0n))
             record.captured = true;
     }
-    if (state.unrecorded_lock && (state.deadline === 0 || state.deadline > nowSeconds))
-        state.deadline = Math.max(state.deadline, evidence.deadline);
-    delete state.unrecorded_lock;
     if (state.lock || !(hasForeignLock(state, evidence, nowSeconds) || hasForeignCapture(state, evidence)))
         return false;
     state.deadline = 0;

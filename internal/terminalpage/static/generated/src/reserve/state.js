@@ -11,14 +11,14 @@ export function createState(networkId, { owner, operator, voucherKey }) {
     };
 }
 export function parseState(lines, networkId, { owner, operator, voucherKey }) {
-    const { value: { unclaimed, deposit_reference: _, ...state }, hasChecksum } = parseObject(lines[0]);
+    const { value: { unclaimed: _unclaimed, deposit_reference: _reference, ...state }, hasChecksum } = parseObject(lines[0]);
     if (lines.length !== 1 || state.format !== (hasChecksum ? FORMAT : FIRST_FORMAT))
         throw new RangeError(`the storage is damaged, or holds no reserve of the format ${FORMAT}`);
     const { reserve } = state;
     if (state.network_id !== networkId || reserve.owner !== owner || reserve.operator !== operator || reserve.voucher_key !== voucherKey) {
         throw new RangeError(`the storage belongs to another reserve: that of ${reserve.owner} for ${reserve.operator}, with the voucher key ${reserve.voucher_key}, on the network ${state.network_id}`);
     }
-    return { ...state, ...(!hasChecksum && { format: FORMAT, unrecorded_lock: !unclaimed }), vouchers: state.vouchers ?? [], registers: state.registers ?? [] };
+    return { ...state, format: FORMAT, vouchers: state.vouchers ?? [], registers: state.registers ?? [] };
 }
 export const listUncaptured = ({ vouchers }) => vouchers.filter(({ captured }) => !captured);
 const computeSurplus = (state) => listUncaptured(state).reduce((rest, { amount }) => rest - BigInt(amount), BigInt(state.balance));
