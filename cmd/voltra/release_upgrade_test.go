@@ -36,7 +36,9 @@ const maxP99Millis = 2000
 
 // The validators of TestUpgradeFromTheRelease, by their index in the devnet. Of 10, two can be down within the promise of the p99.
 const (
-	killedValidator, lateValidator, leavingValidator, joiningValidator = 1, 9, 10, 11
+	killedValidator = 1
+	// earlyLeaver withdraws its seat under wire version 9, and lateLeaver under version 10.
+	lateLeaver, lateValidator, earlyLeaver, joiningValidator = 8, 9, 10, 11
 )
 
 // upgradeScenario has the steps of TestUpgradeFromTheRelease.
@@ -51,7 +53,7 @@ type upgradeScenario struct {
 // The network, the clients and all their files come from the binary of releaseCommit, which runs with the real epoch duration.
 func TestUpgradeFromTheRelease(t *testing.T) {
 	const goPayerCount, typeScriptPayerCount = 8, 4
-	s := &upgradeScenario{release: buildRelease(t), current: buildSource(t, "../.."), members: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, lateValidator, joiningValidator}}
+	s := &upgradeScenario{release: buildRelease(t), current: buildSource(t, "../.."), members: []int{0, 1, 2, 3, 4, 5, 6, 7, lateValidator, joiningValidator}}
 	s.releaseFixture = startReleaseFixture(t, s.release, joiningValidator, firstPayerIndex+2*(goPayerCount+typeScriptPayerCount))
 	runner := s.newRunner(t, s.release, "operator.state")
 	retailKeys := createWalletKeys(runner, customerIndex, 2)
@@ -64,10 +66,10 @@ func TestUpgradeFromTheRelease(t *testing.T) {
 		"released TypeScript SDK": s.startPayerProgram([]string{"node", "testdata/payer/payer.mjs", s.release.sdkPath}, payerSeeds[:typeScriptPayerCount]),
 		"current TypeScript SDK":  s.startPayerProgram([]string{"node", "testdata/payer/payer.mjs", s.current.sdkPath}, payerSeeds[typeScriptPayerCount:]),
 	}
-	s.runPhase("before", s.release, stepsByName{"removal": s.removeSeat, "council": s.appointCouncil})
+	s.runPhase("before", s.release, stepsByName{"removal": s.newRemovalStep(earlyLeaver, s.release), "council": s.appointCouncil})
 	s.runPhase("during", s.release, stepsByName{"upgrades": s.upgradeValidators, "admission": s.admitNewcomer})
 	s.activateVersion()
-	s.runPhase("after", s.release, stepsByName{"late upgrade": s.upgradeLateValidator})
+	s.runPhase("after", s.release, stepsByName{"late upgrade": s.upgradeLateValidator, "removal": s.newRemovalStep(lateLeaver, s.current)})
 	var records []payerRecord
 	for name, stopPayer := range stopPayers {
 		records = append(records, checkLatency(t, name, stopPayer())...)
@@ -120,10 +122,12 @@ func (s *upgradeScenario) waitForStatus(t *testing.T, index int, description str
 	})
 }
 
-func (s *upgradeScenario) removeSeat(t *testing.T) {
-	s.applyOperation(t, getValidatorKeyPath(leavingValidator), "leave")
-	s.waitForStatus(t, leavingValidator, "has no seat", func(status *api.Status) bool { return strings.Contains(status.Detail, "no seat") })
-	s.KillValidators(leavingValidator)
+func (s *upgradeScenario) newRemovalStep(index int, operatorBuild build) func(*testing.T) {
+	return func(t *testing.T) {
+		s.newRunner(t, operatorBuild, "operator.state").requireResult(new(any), "validator", "leave", "--key", getValidatorKeyPath(index))
+		s.waitForStatus(t, index, "has no seat", func(status *api.Status) bool { return strings.Contains(status.Detail, "no seat") })
+		s.KillValidators(index)
+	}
 }
 
 func (s *upgradeScenario) appointCouncil(t *testing.T) {
@@ -238,13 +242,15 @@ func (s *upgradeScenario) listAgreedSnapshots(lastNumber uint64) (snapshots []pa
 
 // restoreFromArchive erases every data directory. The members then replay the checkpoints of both wire versions from the archive that the release began.
 func (s *upgradeScenario) restoreFromArchive() {
+	var listing operator.Listing
+	s.newRunner(s.t, s.current, "operator.state").requireResult(&listing, "validator", "list")
 	s.KillValidators(s.members...)
 	archivedNumber := s.readArchivedNumber()
 	for _, index := range s.members {
 		require.NoError(s.t, os.RemoveAll(s.GetManifest().Validators[index].DataDirectory))
 	}
 	require.NoError(s.t, s.StartValidators(s.members...))
-	s.vouchAtCheckpoint(archivedNumber, s.members[len(s.members)-s.Genesis.Parameters.Quorum:])
+	s.vouchAtCheckpoint(archivedNumber, s.members[len(s.members)-listing.Quorum:])
 	require.NoError(s.t, s.WaitUntilVoting(newTestContext(s.t), s.members...))
 }
 

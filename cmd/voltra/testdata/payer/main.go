@@ -24,6 +24,7 @@ const (
 	paymentInterval = time.Second
 	requestLifetime = 2 * time.Minute
 	paymentTimeout  = 90 * time.Second
+	retryInterval   = 100 * time.Millisecond
 )
 
 func requireValue[T any](value T, err error) T {
@@ -31,6 +32,15 @@ func requireValue[T any](value T, err error) T {
 		log.Fatal(err)
 	}
 	return value
+}
+
+// computeLastEpoch repeats its query, which fails at once while no gateway is ready.
+func computeLastEpoch(terminal *client.Client) uint64 {
+	for deadline := time.Now().Add(paymentTimeout); ; time.Sleep(retryInterval) {
+		if lastEpoch, err := terminal.ComputeLastEpoch(context.Background(), requestLifetime); err == nil || time.Now().After(deadline) {
+			return requireValue(lastEpoch, err)
+		}
+	}
 }
 
 func main() {
@@ -50,7 +60,7 @@ func main() {
 				request := payment.Request{Payee: payee, Amount: 1, ExpiresAt: uint64(time.Now().Add(requestLifetime).Unix())}
 				request.Reference, _ = client.NewReference()
 				if count%2 == 1 {
-					request.LastEpoch = requireValue(terminal.ComputeLastEpoch(context.Background(), requestLifetime))
+					request.LastEpoch = computeLastEpoch(terminal)
 				}
 				_, result, err := wallet.Send(context.Background(), request)
 				if err != nil {
