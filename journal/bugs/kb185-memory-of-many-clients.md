@@ -25,6 +25,7 @@ A gateway cannot tell such tills from a flood, and the default counts promise ro
 
 **Fix.** The same rules apply again, with a limit of their own, `api.max_total_client_memory_mib`. Its default of 1,024 is 2.4 times that of the first attempt, and follows from the 1.7 GiB that the manual's host has free.
 A large header also [leaves less](kb1432-status-of-limits.md) in its connection. A model tester's flood of 64 addresses and 18,000 HTTP/2 connections had taken 2,282 to 2,752 MiB in three runs. In one run with the fix it took 661 MiB, and another address's 37 payments were each final within 2 s.
+Without the large field, it took 793 MiB from 250 addresses, and 979 MiB with 640 connections and 88,000 held requests, one run each.
 
 **Cost.** By the estimates, a gateway holds about 6,800 tills that wait over HTTP/2 and TLS, where the counts allowed 20,000. Beyond that, the loop of reconnects above is expected, until the operator raises the limit. That was not measured again.
 The limit does not apply to the connections of trusted proxies, or with a `client_share_percent` of 100.
