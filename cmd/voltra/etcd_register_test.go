@@ -121,6 +121,7 @@ func TestEtcdWithTLSAndPassword(t *testing.T) {
 	configuration, err := config.Load(configPath)
 	require.NoError(t, err)
 	runNodeUntil(t, configPath, "healthy", func() {
+		require.NoError(t, os.Remove(passwordPath)) // KB1814: the loaded password stays in use.
 		killProcess(cluster.members[0])
 		waitForDiagnosisCode(t, configuration.API.GetLocalURL(), "register_unreachable")
 		startTestProcess(t, cluster.commands[0])

@@ -20,6 +20,7 @@ type EtcdOptions struct {
 	TLS                *tls.Config
 	Username, Password string
 	// LoadCredentials, if not nil, replaces TLS and Password before each connection, so that a repaired file needs no restart.
+	// After an error, the earlier ones stay in use.
 	LoadCredentials func(*EtcdOptions) error
 	// ConnectTimeout replaces RequestTimeout for the first request to a member, which includes the handshakes and the authentication.
 	RequestTimeout, ConnectTimeout time.Duration
@@ -107,9 +108,11 @@ func (r *EtcdRegister) recordCallError(ctx context.Context, method string, reque
 func (r *EtcdRegister) runOperation(operation clientv3.Op) (response clientv3.OpResponse, err error) {
 	options := &r.options
 	endpoint, deadline := options.Endpoints[r.endpointIndex], time.Now().Add(options.RequestTimeout)
+	var loadError error
 	if r.client == nil && options.LoadCredentials != nil {
-		if err := options.LoadCredentials(options); err != nil {
-			return response, err
+		loaded := *options
+		if loadError = options.LoadCredentials(&loaded); loadError == nil {
+			*options = loaded
 		}
 	}
 	if r.callError = nil; r.client == nil {
@@ -127,7 +130,10 @@ func (r *EtcdRegister) runOperation(operation clientv3.Op) (response clientv3.Op
 	if err != nil {
 		r.Close()
 		r.endpointIndex = (r.endpointIndex + 1) % len(options.Endpoints)
-		return response, fmt.Errorf("etcd at %s: %w", endpoint, cmp.Or(r.callError, err))
+		if err = cmp.Or(r.callError, err); loadError != nil {
+			err = fmt.Errorf("%w (with the earlier credentials, because of %w)", err, loadError)
+		}
+		return response, fmt.Errorf("etcd at %s: %w", endpoint, err)
 	}
 	return response, nil
 }
