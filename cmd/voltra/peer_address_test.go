@@ -15,6 +15,7 @@ import (
 
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/config"
+	"voltra.dev/voltra/internal/genesis"
 )
 
 func (f *networkFixture) getPeerList(validator int) (list api.PeerList) {
@@ -130,6 +131,39 @@ func TestLostHostsAreReplacedAtOtherAddressesWithoutAQuorum(t *testing.T) {
 	for _, index := range lost {
 		waitUntil(t, fmt.Sprintf("validator %d has its certified address", index), func() bool { return f.getPeerList(0).Peers[index].Address == addresses[index] })
 	}
+}
+
+// KB1813: no validator can list a verified address, because none is reached at its certified one.
+func TestEditedGenesisConnectsHostsThatHaveAllMoved(t *testing.T) {
+	t.Parallel()
+	const leaving = 5
+	all, f := []int{0, 1, 2, 3, 4}, newMembershipFixture(startFastNetwork(t, 6))
+	for _, index := range all {
+		f.applyOperation(f.keyPaths[index], "set-address", f.Genesis.Validators[index].Address)
+	}
+	f.applyOperation(f.keyPaths[leaving], "leave") // Its change file has the addresses, so a start never uses those of the genesis.
+	f.waitUntilUnseated(leaving, 1)
+	for _, index := range all {
+		waitUntil(t, fmt.Sprintf("validator %d has the change", index), func() bool { return f.getPeerList(index).Configuration == 1 })
+	}
+	f.KillValidators(append(all, leaving)...)
+
+	manifest := f.GetManifest()
+	edited, err := genesis.Load(manifest.GenesisPath)
+	require.NoError(t, err)
+	addresses, err := f.Ports.ChooseAddresses(len(all))
+	require.NoError(t, err)
+	editedPath := filepath.Join(filepath.Dir(manifest.GenesisPath), "edited.json")
+	for _, index := range all {
+		edited.Validators[index].Address = addresses[index]
+		editConfigFile(t, manifest.Validators[index].ConfigPath, func(moved *config.Config) {
+			moved.GenesisPath, moved.Transport.ListenAddress = editedPath, addresses[index]
+		})
+	}
+	require.NoError(t, edited.Save(editedPath))
+	require.NoError(t, f.StartValidators(all...))
+	require.NoError(t, f.WaitUntilVoting(newTestContext(t), all...))
+	f.finalizePayment(0, 0, newTestPayment(0, 1, 1))
 }
 
 // KB1405. The members still answer the old peer ID until the next change, so each case learns the new one in another way.

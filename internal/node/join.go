@@ -182,21 +182,39 @@ func (n *node) fetchHints(ctx context.Context) {
 	}
 }
 
-// suggestAddresses passes at most one hint for each certified peer to the transport, which uses it only if the certified address does not answer.
-func (n *node) suggestAddresses(ctx context.Context) {
-	addresses := map[[32]byte]string{}
+// chooseHints returns at most one other address than the certified one for each of validators, by public key.
+// Operators can edit the genesis file when every host has moved, and no peer can list a verified address.
+func (n *node) chooseHints(validators []membership.Validator) map[[32]byte]string {
+	listed, inGenesis, hints := map[[32]byte]string{}, map[[32]byte]string{}, map[[32]byte]string{}
 	for _, peer := range n.peers.hints.Load().Peers {
-		addresses[peer.PublicKey] = peer.Address
+		listed[peer.PublicKey] = peer.Address
 	}
+	if n.peers.needsAlternates.Load() {
+		for _, validator := range n.Genesis.Validators {
+			inGenesis[validator.PublicKey] = validator.Address
+		}
+	}
+	for _, validator := range validators {
+		for _, address := range []string{inGenesis[validator.PublicKey], listed[validator.PublicKey]} { // The last one has priority.
+			if address != validator.Address && governance.CheckAddress(address) == nil {
+				hints[validator.PublicKey] = address
+			}
+		}
+	}
+	return hints
+}
+
+// suggestAddresses passes the hints to the transport, which uses one only if the certified address does not answer.
+func (n *node) suggestAddresses(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	var lookups errgroup.Group
 	lookups.SetLimit(maxHintLookupCount)
 	validators, _ := n.listCertifiedPeers()
-	paths := n.transport.GetReport().Paths
+	paths, hints := n.transport.GetReport().Paths, n.chooseHints(validators)
 	for _, validator := range validators {
 		isAnswering := int(validator.PeerID) < len(paths) && paths[validator.PeerID].IsAnswering
-		if address := addresses[validator.PublicKey]; !isAnswering && address != validator.Address && governance.CheckAddress(address) == nil {
+		if address, hasHint := hints[validator.PublicKey]; hasHint && !isAnswering {
 			lookups.Go(func() error { return n.transport.SuggestAddress(ctx, validator.PeerID, address) })
 		}
 	}

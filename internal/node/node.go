@@ -248,6 +248,7 @@ func (n *node) listenForValidators() (*transport.Endpoint, error) {
 		ReadInterval:     chooseWakeUps(n.Membership.GetLatest().Parameters).readInterval,
 		Link:             n.options.Link,
 		OnStatusesSent:   n.metrics.delays.recordStatusesSent,
+		NeedsAlternates:  n.peers.needsAlternates.Load,
 		Logger:           n.logger,
 	})
 	return listening, explainListenError("transport.listen_address", err)

@@ -36,6 +36,8 @@ type peerUpdates struct {
 	// hints is the latest list from transport.join_urls or the data directory. It is not verified, so it overrides nothing and is not served.
 	hints  atomic.Pointer[api.PeerList]
 	wakeUp chan struct{}
+	// needsAlternates is the last result of the function of that name.
+	needsAlternates atomic.Bool
 	// latest is the last configuration that the event loop has seen.
 	latest *membership.Configuration
 }
@@ -151,6 +153,8 @@ func (n *node) updatePeers(ctx context.Context) error {
 			"validator_count", len(latest.Validators), "validator_index", latest.FindIndex(n.Self))
 		n.startView(ctx, latest)
 	}
+	status := n.health.getStatus(time.Now())
+	n.peers.needsAlternates.Store(time.Since(n.health.startTime) >= startDuration && needsAlternates(&status, latest.Parameters.Quorum))
 	paths := n.transport.GetReport().Paths
 	n.server.SetPeers(&api.PeerList{Checkpoint: checkpoint, Configuration: latest.Number, Peers: describeAddresses(validators, paths)}, n.Membership.GetMaxValidatorCount())
 	peers := describeAddresses(n.withSelf(validators), paths)
@@ -160,6 +164,13 @@ func (n *node) updatePeers(ctx context.Context) error {
 	}
 	n.savedPeers = peers
 	return savePeerList(n.options.Config, &api.PeerList{Checkpoint: checkpoint, Configuration: latest.Number, Peers: peers})
+}
+
+// needsAlternates reports whether the silent peers can keep the network from certifying a "set-address". Only then may a process at
+// an uncertified address take the place of one, because it can be an old host that votes while the present one restarts.
+func needsAlternates(status *api.Status, quorum int) bool {
+	silentCount := status.Connectivity.Missing.Count + status.Connectivity.InboundOnly.Count
+	return status.ValidatorCount-silentCount < quorum || status.CheckpointAgeMillis > maxCheckpointAge.Milliseconds()
 }
 
 // describeAddresses gives each validator its certified address, unless it has proven to this one that it answers only at another.

@@ -113,6 +113,7 @@ func (r *receiver) recordSource(remote *peer, source netip.AddrPort) {
 	case containsAddress(remote.listAddresses(), address):
 	case remote.isAnswering():
 		r.prober.offerEvent(pathEvent{remote: remote, hasOtherSource: true})
+	case r.config.NeedsAlternates != nil && !r.config.NeedsAlternates():
 	case remote.current.Load() != nil || r.now >= minSourceUptime:
 		remote.setAlternate(alternateSource, address)
 	}

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -77,6 +79,20 @@ func TestHintYieldsToAConfiguredAddressThatAnswers(t *testing.T) {
 	exchangeMessages(t, first, second)
 }
 
+// KB1810.
+func TestSourceIsAnAlternateOnlyWhileAlternatesAreNeeded(t *testing.T) {
+	config, needsAlternates := createConfigs(t, 2)[0], &atomic.Bool{}
+	config.NeedsAlternates = needsAlternates.Load
+	started := startTransport(t, config)
+	inbound, remote, source := newReceiver(started), &started.peers[1], netip.MustParseAddrPort(reserveAddress(t))
+	inbound.now = minSourceUptime
+	inbound.recordSource(remote, source)
+	require.Empty(t, remote.listAlternates())
+	needsAlternates.Store(true)
+	inbound.recordSource(remote, source)
+	require.Len(t, remote.listAlternates(), 1)
+}
+
 // KB1810: the second process keeps running, and its handshakes complete faster than those at the configured address.
 func TestConfiguredAddressDisplacesARunningSecondProcess(t *testing.T) {
 	configs := createConfigs(t, 2)
@@ -85,6 +101,7 @@ func TestConfiguredAddressDisplacesARunningSecondProcess(t *testing.T) {
 	moved := configs[1]
 	moved.ListenAddress = reserveAddress(t)
 	second := startTransport(t, moved)
+	sendPayloads(second, 0, wire.NewMessage(wire.KindProgress, 1)) // Waiting traffic shortens the interval of the initiations.
 	waitForAlternate(t, survivor, second, moved.ListenAddress)
 	streamed := createPayload(wire.KindBundle, 1<<20)
 	sendPayloads(survivor, 1, streamed)

@@ -75,7 +75,9 @@ type Config struct {
 	Link Link
 	// OnStatusesSent is optional. The sender goroutine calls it when the last queued status has passed to the socket or to Link.
 	OnStatusesSent func()
-	Logger         *slog.Logger
+	// NeedsAlternates is optional. While it returns false, the source of an initiation becomes no alternate address. It must not block.
+	NeedsAlternates func() bool
+	Logger          *slog.Logger
 }
 
 // Received is one inbound message. The transport never reuses Payload.

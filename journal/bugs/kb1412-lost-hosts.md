@@ -10,6 +10,6 @@ The status names such peers until `set-address` has run.
 **Failed attempt.** With only that, one run of the tester's script left a replacement stale. A peer that has forgotten the alternate cannot answer a host that still has its old session. So a validator now sends initiations to a peer that no longer answers.
 
 **Cost.** A second process with one key is now heard by the peers that do not reach the first, without a change of any address. Such a key has always counted as faulty unless it has a fencing register.
-A candidate with a mistyped port can take its seat, and then needs `set-address`. Each silent peer gets one initiation every 16 s.
+[KB1810](kb1810-second-process-at-an-alternate.md) has since limited that to outages. Each silent peer gets one initiation every 16 s.
 
 **Tests.** `TestLostHostsAreReplacedAtOtherAddressesWithoutAQuorum`, `TestReplacementIsReachedUntilTheConfiguredAddressAnswers`, `TestHintConnectsTwoMovedPeersAcrossAChangeOfPeers`.

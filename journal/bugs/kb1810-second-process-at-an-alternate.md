@@ -6,8 +6,10 @@
 The previous session and an open stream also stayed with the old host.
 
 **Fix.** Each new session is probed at the configured address at once. That acknowledgment belongs to no search, so a faster second process cannot outdate it. It drops the alternates, their streams and all other sessions.
-The moved validator now voted 4 to 6 s after each restart.
+With only that, the moved validator voted 4 to 6 s after each restart, but the old host still voted in between, so one key could vote twice in an epoch.
+So a source now becomes an alternate only during an outage: while less than a quorum answers, or after 20 s without a checkpoint. At other times `set-address` works.
 
-**Cost.** One probe for each record and session, only for a peer that has alternates.
+**Cost.** One probe for each record and session, only for a peer that has alternates. While checkpoints form, a standby or a candidate at another address is not heard until its address is certified.
+If the others are a quorum but form no checkpoint, a replacement waits up to 20 s longer. An old host that gets in during an outage stays until the configured address answers.
 
-**Test.** `TestConfiguredAddressDisplacesARunningSecondProcess`.
+**Tests.** `TestConfiguredAddressDisplacesARunningSecondProcess`, `TestSourceIsAnAlternateOnlyWhileAlternatesAreNeeded`, `TestAlternatesAreNeededOnlyWithoutAQuorumOrCheckpoints`.
