@@ -87,7 +87,7 @@ func (b *batchCall) dispatchGroups(groupSize int) {
 	defer b.client.mutex.Unlock()
 	for b.schedule.unsettledCount > 0 {
 		if b.groupCount == 0 && len(b.schedule.queue) == 0 {
-			b.schedule.enforceOrder()
+			b.schedule.breakCycles()
 		}
 		if b.groupCount == maxConcurrentGroups || len(b.schedule.queue) == 0 {
 			b.changed.Wait()

@@ -27,6 +27,8 @@ type batchAccount struct {
 	held    []*batchPayment
 	// hasGap means that a debit has waited for an earlier sequence number until its timeout.
 	hasGap bool
+	// isOrderStrict means that it was in a cycle of waits, so that its debits now wait only for the credits that precede them.
+	isOrderStrict bool
 }
 
 // batchSchedule decides when each payment of a batch is sent. clients/typescript/src/batch_schedule.ts does the same. It keeps two rules:
@@ -37,8 +39,8 @@ type batchSchedule struct {
 	queue          []*batchPayment // the next one is last
 	accounts       map[payment.Address]*batchAccount
 	unsettledCount int
-	// isOrderStrict means that nothing else could proceed, so that a payment now waits only for the credits that precede it.
-	isOrderStrict bool
+	// waiting holds the accounts with a debit that waits for credits.
+	waiting map[*batchAccount]bool
 }
 
 func compareSequences(first, second *batchPayment) int {
@@ -47,6 +49,7 @@ func compareSequences(first, second *batchPayment) int {
 
 func newBatchSchedule(payments []*batchPayment) *batchSchedule {
 	s := &batchSchedule{queue: slices.SortedStableFunc(slices.Values(payments), compareSequences), accounts: map[payment.Address]*batchAccount{}, unsettledCount: len(payments)}
+	s.waiting = map[*batchAccount]bool{}
 	slices.Reverse(s.queue)
 	for _, queued := range slices.Backward(s.queue) {
 		queued.payer, queued.payee = s.getAccount(queued.signed.Payer), s.getAccount(queued.signed.Payee)
@@ -102,7 +105,7 @@ func (p *batchPayment) holdIfBlocked() bool {
 
 func (s *batchSchedule) awaitsCredit(debit *batchPayment) bool {
 	credit := findUnsettled(&debit.payer.credits)
-	return credit != nil && (credit.order < debit.order || !s.isOrderStrict)
+	return credit != nil && (credit.order < debit.order || !debit.payer.isOrderStrict)
 }
 
 // separatePayment takes a payment out of its group. It sets isAlone unless it holds the payment.
@@ -112,6 +115,7 @@ func (s *batchSchedule) separatePayment(left *batchPayment) {
 	}
 	if left.isAlone = !s.awaitsCredit(left); !left.isAlone {
 		left.payer.blocker, left.payer.held = left, append(left.payer.held, left)
+		s.waiting[left.payer] = true
 	}
 }
 
@@ -139,14 +143,29 @@ func (s *batchSchedule) settlePayment(settled *batchPayment, hasGap bool) {
 	s.releaseIfFunded(settled.payee)
 }
 
-// enforceOrder ends the waits for later credits. The caller has nothing left to send, and no open group.
-func (s *batchSchedule) enforceOrder() {
-	if !s.isOrderStrict {
-		s.isOrderStrict = true
-		for _, account := range s.accounts {
-			s.releaseIfFunded(account)
+// breakCycles ends the waits for later credits in each cycle of waiting accounts. The caller has nothing left to send, and no open group.
+func (s *batchSchedule) breakCycles() {
+	visited := map[*batchAccount]bool{}
+	for account := range s.waiting {
+		var path []*batchAccount
+		for ; s.waiting[account] && !visited[account]; account = account.findAwaitedPayer() {
+			visited[account], path = true, append(path, account)
+		}
+		if start := slices.Index(path, account); start >= 0 {
+			for _, member := range path[start:] {
+				member.isOrderStrict = true
+				s.releaseIfFunded(member)
+			}
 		}
 	}
+}
+
+// findAwaitedPayer returns the payer of the first unsettled credit, or nil if that has a submission of its own or is held behind one.
+func (a *batchAccount) findAwaitedPayer() *batchAccount {
+	if credit := findUnsettled(&a.credits); credit != nil && !credit.isAlone && credit.payer.blocker != nil && !credit.payer.blocker.isAlone {
+		return credit.payer
+	}
+	return nil
 }
 
 func (s *batchSchedule) releaseIfFunded(account *batchAccount) {
@@ -159,4 +178,5 @@ func (s *batchSchedule) releaseIfFunded(account *batchAccount) {
 func (s *batchSchedule) releaseHeld(account *batchAccount) {
 	slices.SortFunc(account.held, func(first, second *batchPayment) int { return cmp.Compare(second.order, first.order) })
 	s.queue, account.blocker, account.held = append(s.queue, account.held...), nil, nil
+	delete(s.waiting, account)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -78,10 +79,14 @@ func (l *traceLedger) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	}
 }
 
-func (f *fakeNetwork) submitToLedger(t *testing.T, entries []BatchEntry) []BatchResult {
+// submitToLedger applies the external payments after 30 s.
+func (f *fakeNetwork) submitToLedger(t *testing.T, entries []BatchEntry, external ...*payment.Signed) []BatchResult {
 	ledger := &traceLedger{network: f.GetID(), changes: map[payment.Address]int64{}, sequences: map[payment.Address]uint64{}, outcomes: map[payment.ID]payment.Status{}}
 	c := f.newClient(t, ledger.ServeHTTP)
 	c.config.TrustGateways = true
+	for _, signed := range external {
+		defer time.AfterFunc(30*time.Second, func() { ledger.applyPayment(signed, false) }).Stop()
+	}
 	defer time.Sleep(time.Second) // A request can still be on its way.
 	return c.SubmitBatch(limitTime(t, 5*time.Minute), entries)
 }
@@ -109,6 +114,22 @@ func TestBatchThatIsFundedInItsOrderIsFinal(t *testing.T) {
 	}
 }
 
+// The second payer's first payment is unfunded with and without the credit of 1, which waits behind a gap.
+func TestCreditBehindAGapHoldsUpNoFundedPaymentOfItsPayee(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1778", "the funded payment of the payee") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		signEntry := func(payer, payee byte, sequence, amount uint64) BatchEntry {
+			fields := payment.Payment{Sequence: sequence, Payee: payment.NewKey([32]byte{payee}).GetAddress(), Amount: amount, ExpiresAt: 4e9}
+			signed, _ := payment.NewKey([32]byte{payer}).Sign(f.GetID(), fields)
+			return BatchEntry{&signed, ExpectAnySale()}
+		}
+		results := f.submitToLedger(t, []BatchEntry{signEntry(1, 2, 1, 1), signEntry(2, 0, 0, 5000), signEntry(2, 0, 1, 1)})
+		require.NoError(t, results[2].Err, "the funded payment of the payee")
+	})
+}
+
 func TestBatchGivesTheResultsOfTheSharedTraces(t *testing.T) {
 	var file struct {
 		Traces []struct {
@@ -117,6 +138,7 @@ func TestBatchGivesTheResultsOfTheSharedTraces(t *testing.T) {
 				Payer, Payee, Sequence, Count, Amount uint64
 				PayerCount                            uint64 `json:"payer_count"`
 				IsMalformed                           bool   `json:"malformed"`
+				IsExternal                            bool   `json:"external"`
 				Expected                              string
 			}
 		}
@@ -127,6 +149,7 @@ func TestBatchGivesTheResultsOfTheSharedTraces(t *testing.T) {
 		t.Run(trace.Name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 				var entries []BatchEntry
+				var external []*payment.Signed
 				var expected, actual []string
 				for _, row := range trace.Rows {
 					fields := payment.Payment{Payee: payment.NewKey(genesis.DeriveTestWalletSeed(row.Payee)).GetAddress(), Amount: row.Amount, ExpiresAt: 4e9}
@@ -138,11 +161,15 @@ func TestBatchGivesTheResultsOfTheSharedTraces(t *testing.T) {
 						for offset := range max(row.Count, 1) {
 							fields.Sequence = row.Sequence + offset
 							signed, _ := key.Sign(f.GetID(), fields)
+							if row.IsExternal {
+								external = append(external, &signed)
+								continue
+							}
 							entries, expected = append(entries, BatchEntry{&signed, ExpectAnySale()}), append(expected, row.Expected)
 						}
 					}
 				}
-				for _, result := range f.submitToLedger(t, entries) {
+				for _, result := range f.submitToLedger(t, entries, external...) {
 					if _, isUnknown := errors.AsType[*OutcomeUnknownError](result.Err); isUnknown {
 						actual = append(actual, "unknown")
 					} else {

@@ -62,7 +62,7 @@ class BatchCall {
   async dispatchGroups(): Promise<void> {
     const { schedule } = this;
     while (schedule.unsettledCount > 0) {
-      if (this.#groupCount === 0 && !schedule.hasQueued) schedule.enforceOrder();
+      if (this.#groupCount === 0 && !schedule.hasQueued) schedule.breakCycles();
       if (this.#groupCount === MAX_CONCURRENT_GROUPS || !schedule.hasQueued) {
         await new Promise<void>((resolve) => (this.#signalChange = resolve));
         continue;

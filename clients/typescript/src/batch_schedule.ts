@@ -22,6 +22,8 @@ interface Account<T> {
   held: T[];
   /** A debit has waited for an earlier sequence number until its timeout. */
   hasGap?: boolean;
+  /** It was in a cycle of waits, so its debits now wait only for the credits that precede them. */
+  isOrderStrict?: boolean;
 }
 
 function findUnsettled<T extends ScheduledPayment>(payments: T[]): T | undefined {
@@ -34,8 +36,8 @@ export class BatchSchedule<T extends ScheduledPayment> {
   /** The next one is last. */
   readonly #queue: T[];
   readonly #accounts = new Map<string, Account<T>>();
-  /** Nothing else could proceed, so a payment now waits only for the credits that precede it. */
-  #isOrderStrict = false;
+  /** The accounts with a debit that waits for credits. */
+  readonly #waiting = new Set<Account<T>>();
 
   constructor(payments: readonly T[]) {
     this.unsettledCount = payments.length;
@@ -76,6 +78,7 @@ export class BatchSchedule<T extends ScheduledPayment> {
     const payer = this.#getPayer(left);
     payer.blocker = left;
     payer.held.push(left);
+    this.#waiting.add(payer);
   }
 
   /** Takes a payment that a gateway reports behind a gap, and reports whether it leaves its group. It stays while its predecessor is in a group too. */
@@ -99,11 +102,29 @@ export class BatchSchedule<T extends ScheduledPayment> {
     this.#releaseIfFunded(this.#getAccount(settled.signed.payee));
   }
 
-  /** Ends the waits for later credits. The caller has nothing left to send, and no open group. */
-  enforceOrder(): void {
-    if (this.#isOrderStrict) return;
-    this.#isOrderStrict = true;
-    for (const account of this.#accounts.values()) this.#releaseIfFunded(account);
+  /** Ends the waits for later credits in each cycle of waiting accounts. The caller has nothing left to send, and no open group. */
+  breakCycles(): void {
+    const visited = new Set<Account<T>>();
+    for (const first of this.#waiting) {
+      const path: Account<T>[] = [];
+      let account: Account<T> | undefined = first;
+      for (; account && this.#waiting.has(account) && !visited.has(account); account = this.#findAwaitedPayer(account)) {
+        visited.add(account);
+        path.push(account);
+      }
+      if (!account || !path.includes(account)) continue;
+      for (const member of path.slice(path.indexOf(account))) {
+        member.isOrderStrict = true;
+        this.#releaseIfFunded(member);
+      }
+    }
+  }
+
+  /** Returns the payer of the first unsettled credit, unless that has a submission of its own or is held behind one. */
+  #findAwaitedPayer(account: Account<T>): Account<T> | undefined {
+    const credit = findUnsettled(account.credits);
+    const payer = credit && !credit.isAlone ? this.#getPayer(credit) : undefined;
+    return payer?.blocker && !payer.blocker.isAlone ? payer : undefined;
   }
 
   #getAccount(address: string): Account<T> {
@@ -125,8 +146,9 @@ export class BatchSchedule<T extends ScheduledPayment> {
   }
 
   #awaitsCredit(debit: T): boolean {
-    const credit = findUnsettled(this.#getPayer(debit).credits);
-    return credit !== undefined && (credit.order! < debit.order! || !this.#isOrderStrict);
+    const { credits, isOrderStrict } = this.#getPayer(debit);
+    const credit = findUnsettled(credits);
+    return credit !== undefined && (credit.order! < debit.order! || !isOrderStrict);
   }
 
   #releaseIfFunded(account: Account<T>): void {
@@ -138,5 +160,6 @@ export class BatchSchedule<T extends ScheduledPayment> {
   #releaseHeld(account: Account<T>): void {
     for (const held of account.held.sort((first, second) => second.order! - first.order!)) this.#queue.push(held);
     [account.blocker, account.held] = [undefined, []];
+    this.#waiting.delete(account);
   }
 }

@@ -9,8 +9,8 @@ import { network, payer, sale } from "./fixture.js";
 const { traces } = JSON.parse(readFileSync(new URL("../../../testdata/batch_traces.json", import.meta.url)));
 const MALFORMED_REFERENCE = "01".repeat(16);
 
-/** Returns a replacement of fetch that acts as a trusted gateway, and adds each outcome to outcomes. */
-function createLedger(outcomes) {
+/** Returns a replacement of fetch that acts as a trusted gateway, and adds each outcome to outcomes. It applies the external payments after 2 s. */
+function createLedger(outcomes, external) {
   const [changes, sequences] = [new Map(), new Map()];
   const addChange = (address, amount) => changes.set(address, (changes.get(address) ?? 0n) + amount);
   const applyPayment = ({ payer, payee, sequence, amount, payment_id }, isVoid) => {
@@ -24,6 +24,7 @@ function createLedger(outcomes) {
     }
     return { payment_id, status: outcomes.get(payment_id), epoch: 7 };
   };
+  for (const signed of external) setTimeout(() => applyPayment(signed, false), 2000);
   return async (url, { body } = {}) => {
     const { pathname } = new URL(url);
     if (!body) return Response.json({ network_id: network.id });
@@ -41,16 +42,19 @@ function createLedger(outcomes) {
 assert.ok(traces.length > 0);
 for (const { name, rows } of traces) {
   test(name, { timeout: 200_000 }, async (context) => {
-    const [entries, expected, outcomes, controller] = [[], [], new Map(), new AbortController()];
-    for (const { payer, payer_count = 1, sequence, count = 1, payee, amount, malformed, expected: status } of rows) {
+    const [entries, external, expected, outcomes, controller] = [[], [], [], new Map(), new AbortController()];
+    for (const { payer, payer_count = 1, sequence, count = 1, payee, amount, malformed, external: isExternal, expected: status } of rows) {
       const fields = { payee: (await Key.deriveTestWallet(payee)).address, amount: BigInt(amount), reference: malformed ? MALFORMED_REFERENCE : sale.reference, expiresAt: 4e9 };
       for (let index = 0; index < payer_count; index++) {
         const key = await Key.deriveTestWallet(payer + index);
-        for (let offset = 0; offset < count; offset++) entries.push({ sale: fields, signed: await key.signPayment(network.id, { ...fields, sequence: BigInt(sequence + offset) }) });
-        expected.push(...Array(count).fill(status));
+        for (let offset = 0; offset < count; offset++) {
+          const signed = await key.signPayment(network.id, { ...fields, sequence: BigInt(sequence + offset) });
+          if (isExternal) external.push({ ...signed, payment_id: await computePaymentId(network.id, signed) });
+          else [entries.push({ sale: fields, signed }), expected.push(status)];
+        }
       }
     }
-    context.mock.method(globalThis, "fetch", createLedger(outcomes));
+    context.mock.method(globalThis, "fetch", createLedger(outcomes, external));
     context.after(() => controller.abort());
     const client = new Client({ network, gateways: ["http://gateway.invalid"], trustGateways: true });
     const results = client.submitBatch(entries, { timeoutMillis: 600_000, signal: controller.signal });
