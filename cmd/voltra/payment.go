@@ -50,7 +50,7 @@ func newPaymentSubmitCommand() *cobra.Command {
 				return err
 			}
 			return flags.runPaymentSession(command, arguments[0], func(session clientSession, signed payment.Signed) error {
-				open, beginSale := flags.locateOpenSale(session, &signed), saleStart.beginSale
+				open, beginSale := flags.locateOpenSale(session, signed.ComputeID(session.network.GetID())), saleStart.beginSale
 				if saleStart.isNew && saleStart.path == "" {
 					beginSale = open.resumeOrBegin
 				}
@@ -99,11 +99,11 @@ func newPaymentLookupCommand() *cobra.Command {
 			}
 			return flags.runSession(command, func(session clientSession) error {
 				if expected != client.ExpectAnySale() {
-					return lookUpInSale(command, session, id, expected)
+					return lookUpInSale(command, &flags, session, id, expected)
 				}
 				start := time.Now()
 				result, err := session.LookUp(session.ctx, id)
-				return printOutcome(command, nil, result, err, start)
+				return flags.locateOpenSale(session, id).reportOutcome(command, nil, result, err, start)
 			})
 		},
 	}
@@ -113,14 +113,14 @@ func newPaymentLookupCommand() *cobra.Command {
 }
 
 // lookUpInSale succeeds only if id is a verified final payment of the sale.
-func lookUpInSale(command *cobra.Command, session clientSession, id payment.ID, sale client.Sale) error {
+func lookUpInSale(command *cobra.Command, flags *clientFlags, session clientSession, id payment.ID, sale client.Sale) error {
 	start := time.Now()
 	received, err := findInSale(session, id, sale)
 	if err != nil {
 		return printOutcome(command, nil, client.Result{}, err, start)
 	}
 	received.IsRepeat, received.PaidAt = false, time.Time{} // Every payment precedes its lookup.
-	(&waitPrinter{command: command, startTime: start}).printReceived(received)
+	(&waitPrinter{command: command, flags: flags, startTime: start}).printReceived(session, received)
 	return nil
 }
 

@@ -49,7 +49,14 @@ func newPaymentSubmitBatchCommand() *cobra.Command {
 					return err
 				}
 				start := time.Now()
-				return printBatchResults(command, entries, session.SubmitBatch(command.Context(), entries), start)
+				results := session.SubmitBatch(command.Context(), entries)
+				err = printBatchResults(command, entries, results, start)
+				for _, result := range results {
+					if result.Evidence != "" {
+						flags.locateOpenSale(session, result.PaymentID).removeFile(command)
+					}
+				}
+				return err
 			})
 		},
 	}

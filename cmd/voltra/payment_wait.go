@@ -56,7 +56,7 @@ func newPaymentWaitCommand() *cobra.Command {
 			} else if !command.Flags().Changed("timeout") {
 				flags.timeout = min(max(time.Until(time.Unix(int64(request.ExpiresAt), 0)), 0), 365*24*time.Hour) + expiryMargin
 			}
-			printer := waitPrinter{command: command, startTime: time.Now()}
+			printer := waitPrinter{command: command, flags: &flags, startTime: time.Now()}
 			flags.onUnmatched = printer.printUnmatched
 			return flags.runSession(command, func(session clientSession) error {
 				sale, err := start.beginSale(command, session, client.ExpectRequest(request))
@@ -84,17 +84,18 @@ func newPaymentWaitCommand() *cobra.Command {
 // waitPrinter prints the payments that one wait finds.
 type waitPrinter struct {
 	command   *cobra.Command
+	flags     *clientFlags
 	startTime time.Time
 	unmatched []receivedReport
 }
 
 func (p *waitPrinter) waitForSale(session clientSession, sale client.Sale, shouldFollow bool) error {
 	if shouldFollow {
-		return session.WatchPayments(session.ctx, sale, func(received client.ReceivedPayment) { p.printReceived(received) })
+		return session.WatchPayments(session.ctx, sale, func(received client.ReceivedPayment) { p.printReceived(session, received) })
 	}
 	received, err := session.WaitForPayments(session.ctx, sale)
 	if err == nil {
-		p.printReceived(received...)
+		p.printReceived(session, received...)
 	}
 	return err
 }
@@ -115,7 +116,7 @@ func (p *waitPrinter) printUnmatched(received client.ReceivedPayment) {
 	printRemark(p.command, map[string]receivedReport{"unmatched": report}, "unmatched, so it does not pay this sale: "+text)
 }
 
-func (p *waitPrinter) printReceived(payments ...client.ReceivedPayment) {
+func (p *waitPrinter) printReceived(session clientSession, payments ...client.ReceivedPayment) {
 	result := struct {
 		Payments   []receivedReport `json:"payments"`
 		Unmatched  []receivedReport `json:"unmatched,omitempty"`
@@ -135,4 +136,7 @@ func (p *waitPrinter) printReceived(payments ...client.ReceivedPayment) {
 		}
 	}
 	printResult(p.command, result, strings.Join(append(texts, "not proven complete: the request can have further payments"), "\n"))
+	for _, received := range payments {
+		p.flags.locateOpenSale(session, received.PaymentID).removeFile(p.command)
+	}
 }

@@ -82,13 +82,13 @@ type openSale struct {
 	isStored, isCreated bool
 }
 
-func (f *clientFlags) locateOpenSale(session clientSession, signed *payment.Signed) *openSale {
+func (f *clientFlags) locateOpenSale(session clientSession, id payment.ID) *openSale {
 	network := session.network.GetID()
 	statePath, err := f.getStatePath(network)
 	if err != nil {
 		return &openSale{}
 	}
-	path := filepath.Join(filepath.Dir(statePath), signed.ComputeID(network).String()+".sale")
+	path := filepath.Join(filepath.Dir(statePath), id.String()+".sale")
 	_, err = os.Lstat(path)
 	return &openSale{path: path, isStored: err == nil}
 }
@@ -117,11 +117,19 @@ func (o *openSale) reportOutcome(command *cobra.Command, signed *payment.Signed,
 	_, isUnknown := errors.AsType[*client.OutcomeUnknownError](err)
 	err = printOutcome(command, signed, result, err, start)
 	if o.isStored && result.Evidence != "" || o.isCreated && !isUnknown {
-		if failure := os.Remove(o.path); failure != nil && !errors.Is(failure, fs.ErrNotExist) {
-			command.PrintErrf("warning: delete the start of this sale, or --new-sale accepts its payment again: %v\n", failure)
-		}
+		o.removeFile(command)
 	}
 	return err
+}
+
+// removeFile ends the sale. Every command calls it after it has reported the payment as paid.
+func (o *openSale) removeFile(command *cobra.Command) {
+	if !o.isStored {
+		return
+	}
+	if err := os.Remove(o.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		command.PrintErrf("warning: delete the start of this sale, or --new-sale accepts its payment again: %v\n", err)
+	}
 }
 
 // printRemark writes text to stderr, or value as one line with --json.

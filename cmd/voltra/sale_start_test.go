@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -57,13 +58,15 @@ func (f *tillFixture) signNextPayment(sequence uint64) {
 	require.NoError(f.t, os.WriteFile(f.getPath("payment.json"), body, 0o600))
 }
 
+func (f *tillFixture) runTillCommand(arguments ...string) commandResult {
+	flags := []string{"--genesis", f.GetManifest().GenesisPath, "--gateway", f.gatewayURL, "--network-state", f.getPath("network.state")}
+	return runVoltra(f.t, slices.Concat([]string{"payment"}, arguments, flags)...)
+}
+
 func (f *tillFixture) requireTillExit(expectedCode int, subcommand string, arguments ...string) commandResult {
 	f.t.Helper()
 	request := payment.Request{Payee: f.fields.Payee, Amount: f.fields.Amount, Reference: f.fields.Reference, IsReusable: true}
-	result := runVoltra(f.t, append([]string{
-		"payment", subcommand, f.getPath("payment.json"), "--request", request.FormatURI(), "--timeout", "1m",
-		"--genesis", f.GetManifest().GenesisPath, "--gateway", f.gatewayURL, "--network-state", f.getPath("network.state"),
-	}, arguments...)...)
+	result := f.runTillCommand(append([]string{subcommand, f.getPath("payment.json"), "--request", request.FormatURI(), "--timeout", "1m"}, arguments...)...)
 	require.Equal(f.t, expectedCode, result.exitCode, "%+v", result)
 	return result
 }
@@ -89,6 +92,28 @@ func TestRepeatedSubmissionResumesItsNewSaleUntilTheOutcomeIsReported(t *testing
 	stored, err := filepath.Glob(f.getPath("*.sale"))
 	require.NoError(t, err)
 	require.Empty(t, stored)
+}
+
+// KB1505. The payment of an unknown submission pays one sale, whichever command reports it.
+func TestStoredStartAcceptsNoPaymentThatAnotherCommandHasReported(t *testing.T) {
+	f := startTillFixture(t, 0)
+	request := payment.Request{Payee: f.fields.Payee, Amount: f.fields.Amount, Reference: f.fields.Reference, IsReusable: true}
+	for sequence, name := range []string{"wait", "lookup", "lookup in the sale", "batch"} {
+		saleFile := f.getPath(name + ".json")
+		wait := []string{"wait", request.FormatURI(), "--sale-file", saleFile}
+		if name == "wait" {
+			require.Equal(t, cli.ExitUnknown, f.runTillCommand(append(wait, "--timeout", "1ms")...).exitCode)
+		}
+		f.loseOutcome(uint64(sequence), "--new-sale")
+		_, id := f.signPayment(0, f.fields)
+		arguments := map[string][]string{
+			"wait": wait, "batch": {"submit-batch", f.getPath("payment.json")},
+			"lookup": {"lookup", id.String()}, "lookup in the sale": {"lookup", id.String(), "--request", request.FormatURI()},
+		}[name]
+		result := f.runTillCommand(append(arguments, "--timeout", "1m")...)
+		require.Zero(t, result.exitCode, "%s: %+v", name, result)
+		require.Contains(t, f.requireTillExit(cli.ExitVerificationFailed, "submit", "--new-sale").stderr, "before this sale began", name)
+	}
 }
 
 // KB1504.

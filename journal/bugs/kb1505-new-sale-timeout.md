@@ -4,7 +4,8 @@
 
 **Causes.** The start, which takes about 5 s, shared the 5 s of the submission. A repeated command began a later sale, to which the payment was a verified repeat.
 
-**Fix.** The start has its own timeout, also in `payment wait`. The command stores the start under the payment's ID before it sends anything, and deletes it once a submission or a cancellation has reported the outcome.
+**Fix.** The start has its own timeout, also in `payment wait`. The command stores the start under the payment's ID before it sends anything, and deletes it once a submission, a cancellation, a wait or a lookup has reported the outcome.
+At first only the first two did. A model tester then let one payment pay a wait and, through the stored start, a later submission.
 
 | Option for the repetition | Verdict, by reasoning |
 |---|---|
@@ -12,6 +13,6 @@
 | Refuse `--new-sale` for such a payment | Never wrong, but that script stops |
 | Resume the stored start | Chosen |
 
-**Cost.** One small file for each open sale. A till that resolves an unknown outcome otherwise, as by `payment lookup`, keeps the file, and accepts that payment once more. Without a writable directory, the command prints the start in a warning.
+**Cost.** One small file for each open sale. A till that resolves an unknown outcome otherwise, as from a statement or on another host, keeps the file, and accepts that payment once more. Without a writable directory, the command prints the start in a warning.
 
-**Test.** `TestRepeatedSubmissionResumesItsNewSaleUntilTheOutcomeIsReported`.
+**Tests.** `TestRepeatedSubmissionResumesItsNewSaleUntilTheOutcomeIsReported`, `TestStoredStartAcceptsNoPaymentThatAnotherCommandHasReported`.
