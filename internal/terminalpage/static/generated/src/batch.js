@@ -47,7 +47,7 @@ class BatchCall {
         const { schedule } = this;
         while (schedule.unsettledCount > 0) {
             if (this.#groupCount === 0 && !schedule.hasQueued)
-                schedule.enforceOrder();
+                schedule.breakCycles();
             if (this.#groupCount === MAX_CONCURRENT_GROUPS || !schedule.hasQueued) {
                 await new Promise((resolve) => (this.#signalChange = resolve));
                 continue;

@@ -7,7 +7,7 @@ export class BatchSchedule {
     unsettledCount;
     #queue;
     #accounts = new Map();
-    #isOrderStrict = false;
+    #waiting = new Set();
     constructor(payments) {
         this.unsettledCount = payments.length;
         this.#queue = [...payments].sort((first, second) => Number(first.signed.sequence - second.signed.sequence)).reverse();
@@ -48,6 +48,7 @@ export class BatchSchedule {
         const payer = this.#getPayer(left);
         payer.blocker = left;
         payer.held.push(left);
+        this.#waiting.add(payer);
     }
     recordGap(blocked) {
         const payer = this.#getPayer(blocked);
@@ -68,12 +69,27 @@ export class BatchSchedule {
         }
         this.#releaseIfFunded(this.#getAccount(settled.signed.payee));
     }
-    enforceOrder() {
-        if (this.#isOrderStrict)
-            return;
-        this.#isOrderStrict = true;
-        for (const account of this.#accounts.values())
-            this.#releaseIfFunded(account);
+    breakCycles() {
+        const visited = new Set();
+        for (const first of this.#waiting) {
+            const path = [];
+            let account = first;
+            for (; account && this.#waiting.has(account) && !visited.has(account); account = this.#findAwaitedPayer(account)) {
+                visited.add(account);
+                path.push(account);
+            }
+            if (!account || !path.includes(account))
+                continue;
+            for (const member of path.slice(path.indexOf(account))) {
+                member.isOrderStrict = true;
+                this.#releaseIfFunded(member);
+            }
+        }
+    }
+    #findAwaitedPayer(account) {
+        const credit = findUnsettled(account.credits);
+        const payer = credit && !credit.isAlone ? this.#getPayer(credit) : undefined;
+        return payer?.blocker && !payer.blocker.isAlone ? payer : undefined;
     }
     #getAccount(address) {
         const key = address.toLowerCase();
@@ -93,8 +109,9 @@ export class BatchSchedule {
         return true;
     }
     #awaitsCredit(debit) {
-        const credit = findUnsettled(this.#getPayer(debit).credits);
-        return credit !== undefined && (credit.order < debit.order || !this.#isOrderStrict);
+        const { credits, isOrderStrict } = this.#getPayer(debit);
+        const credit = findUnsettled(credits);
+        return credit !== undefined && (credit.order < debit.order || !isOrderStrict);
     }
     #releaseIfFunded(account) {
         const { blocker } = account;
@@ -105,5 +122,6 @@ export class BatchSchedule {
         for (const held of account.held.sort((first, second) => second.order - first.order))
             this.#queue.push(held);
         [account.blocker, account.held] = [undefined, []];
+        this.#waiting.delete(account);
     }
 }
