@@ -14,6 +14,9 @@ import (
 // maxConcurrentCaptures stays below the waiting payments that a gateway allows one client.
 const maxConcurrentCaptures = 128
 
+// maxJournalLineBytes bounds a torn line of the journal, whose lines have about 770 to 930 bytes.
+const maxJournalLineBytes = 1024
+
 // CaptureStatus is the state of one voucher after Client.CaptureFares.
 type CaptureStatus string
 
@@ -120,7 +123,7 @@ type depot struct {
 // It returns one result for each voucher, and one for each LossSecondExit. ctx limits the whole call, and a loss takes about 20 s.
 // An error is about the journal.
 func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []Fare) (captures []Capture, err error) {
-	journal, records, err := statefile.OpenLog(config.JournalPath, (*journalRecord).checkFields)
+	journal, records, err := statefile.OpenLog(config.JournalPath, maxJournalLineBytes, (*journalRecord).checkFields)
 	if err != nil {
 		return nil, err
 	}

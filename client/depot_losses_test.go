@@ -55,7 +55,7 @@ func (f *fakeNetwork) signFare(number uint16, amount uint64, lifetime time.Durat
 // captureRefusedFares returns the results for fares whose captures are refused in a journal that has a final capture of each of journaled.
 func (f *fakeNetwork) captureRefusedFares(t *testing.T, journaled, fares []Fare, gateways ...http.HandlerFunc) string {
 	config := DepotConfig{Key: transportKey, JournalPath: filepath.Join(t.TempDir(), "journal")}
-	journal, _, err := statefile.OpenLog(config.JournalPath, (*journalRecord).checkFields)
+	journal, _, err := statefile.OpenLog(config.JournalPath, maxJournalLineBytes, (*journalRecord).checkFields)
 	require.NoError(t, err)
 	for status, listed := range map[payment.Status][]Fare{payment.StatusFinal: journaled, payment.StatusRefused: fares} {
 		for _, fare := range listed {
@@ -120,7 +120,7 @@ func TestDepotResolvesAForgottenCaptureByItsRegister(t *testing.T) {
 		} {
 			fare, config := f.signFare(0, 200, time.Hour), DepotConfig{Key: transportKey, JournalPath: filepath.Join(t.TempDir(), "journal")}
 			pending := transportKey.SignCapture(f.GetID(), &fare.Voucher.Voucher, fare.Amount, test.lastEpoch)
-			journal, _, err := statefile.OpenLog(config.JournalPath, (*journalRecord).checkFields)
+			journal, _, err := statefile.OpenLog(config.JournalPath, maxJournalLineBytes, (*journalRecord).checkFields)
 			require.NoError(t, errors.Join(err, journal.Append(&journalRecord{Payment: pending, Type: fare.Type}), journal.Close()))
 			gateway, initialCount := f.serveReserve(), f.getAccount().NextSequence
 			if test.isApplied {

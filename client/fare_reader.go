@@ -40,6 +40,9 @@ type Fare struct {
 	TapID payment.Reference `json:"tap_id,omitzero"`
 }
 
+// maxFareLineBytes bounds a torn line of a log, whose lines have 467 to 564 bytes.
+const maxFareLineBytes = 640
+
 func (f *Fare) checkFields() error {
 	if f.Voucher == (payment.EndorsedVoucher{}) {
 		return errors.New(`the field "voucher" is missing, so the file is no log of fares`)
@@ -101,7 +104,7 @@ func OpenFareReader(config FareReaderConfig) (*FareReader, error) {
 	if config.CaptureMargin = cmp.Or(config.CaptureMargin, DefaultCaptureMargin); len(config.EndorsementKeys) == 0 {
 		config.EndorsementKeys = []payment.Address{config.Operator}
 	}
-	log, fares, err := statefile.OpenLog(config.Path, (*Fare).checkFields)
+	log, fares, err := statefile.OpenLog(config.Path, maxFareLineBytes, (*Fare).checkFields)
 	if err != nil {
 		return nil, err
 	}
@@ -206,4 +209,6 @@ func (r *FareReader) countFare(fare *Fare) {
 }
 
 // ReadFares returns the fares in the log of a FareReader. With an error about damaged lines, it still returns all other fares.
-func ReadFares(path string) ([]Fare, error) { return statefile.ReadLog(path, (*Fare).checkFields) }
+func ReadFares(path string) ([]Fare, error) {
+	return statefile.ReadLog(path, maxFareLineBytes, (*Fare).checkFields)
+}

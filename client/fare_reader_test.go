@@ -166,7 +166,7 @@ func TestFileOfAnotherKindIsRejectedAndStaysUnchanged(t *testing.T) {
 		return err
 	}
 	openJournal := func(path string) error {
-		_, _, err := statefile.OpenLog(path, (*journalRecord).checkFields)
+		_, _, err := statefile.OpenLog(path, maxJournalLineBytes, (*journalRecord).checkFields)
 		return err
 	}
 	for _, test := range []struct {

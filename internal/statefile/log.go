@@ -1,7 +1,7 @@
 package statefile
 
 // A log has one JSON object on each line. Each line is synced before the next one is written, so a crash can tear only the last:
-// it is cut, or some of its bytes are zero because the file has grown without its data.
+// it is cut, or some of its bytes are zero because the file has grown without its data. A tail that exceeds the longest line is damage.
 
 import (
 	"bytes"
@@ -50,11 +50,14 @@ func isTornLine(line []byte) bool {
 }
 
 // decodeLines returns the intact values, and the size of content without a torn tail. The error names the other lines.
-func decodeLines[T any](path string, content []byte, checkValue func(*T) error) (values []T, size int, err error) {
-	content = bytes.TrimRight(content, "\x00")
+func decodeLines[T any](path string, content []byte, maxLineBytes int, checkValue func(*T) error) (values []T, size int, err error) {
+	minTornOffset := len(content) - maxLineBytes
+	if trimmed := bytes.TrimRight(content, "\x00"); bytes.LastIndexByte(trimmed, '\n')+1 >= minTornOffset {
+		content = trimmed
+	}
 	lineNumber, invalidCount := 0, 0
 	for line := range bytes.Lines(content) {
-		if size+len(line) == len(content) && isTornLine(line) {
+		if size >= minTornOffset && size+len(line) == len(content) && isTornLine(line) {
 			break
 		}
 		if lineNumber, size = lineNumber+1, size+len(line); len(bytes.TrimSpace(line)) == 0 {
@@ -76,18 +79,19 @@ func decodeLines[T any](path string, content []byte, checkValue func(*T) error) 
 
 // ReadLog returns the values of a log without its lock. With an error about invalid lines, it still returns the values of all others.
 // checkValue must fail for a line of another kind of file, which is valid JSON too.
-func ReadLog[T any](path string, checkValue func(*T) error) ([]T, error) {
+// maxLineBytes must be at least the size of the longest line of a T, and less than twice that of the shortest.
+func ReadLog[T any](path string, maxLineBytes int, checkValue func(*T) error) ([]T, error) {
 	content, err := inputfile.ReadText(path, MaxLogBytes)
 	if err != nil {
 		return nil, err
 	}
-	values, _, err := decodeLines(path, content, checkValue)
+	values, _, err := decodeLines(path, content, maxLineBytes, checkValue)
 	return values, err
 }
 
 // OpenLog locks the log at path, which it creates if necessary, removes a torn tail, and returns the values.
 // It fails, and changes nothing, if another line is invalid. The error can match ErrLocked.
-func OpenLog[T any](path string, checkValue func(*T) error) (*Log[T], []T, error) {
+func OpenLog[T any](path string, maxLineBytes int, checkValue func(*T) error) (*Log[T], []T, error) {
 	resolvedPath, err := ResolvePath(path)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
@@ -101,14 +105,14 @@ func OpenLog[T any](path string, checkValue func(*T) error) (*Log[T], []T, error
 	if l.file, err = os.OpenFile(resolvedPath, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600); err != nil {
 		return nil, nil, errors.Join(err, l.lock.Unlock())
 	}
-	values, err := l.loadValues(checkValue)
+	values, err := l.loadValues(maxLineBytes, checkValue)
 	if err != nil {
 		return nil, nil, errors.Join(err, l.Close())
 	}
 	return l, values, nil
 }
 
-func (l *Log[T]) loadValues(checkValue func(*T) error) ([]T, error) {
+func (l *Log[T]) loadValues(maxLineBytes int, checkValue func(*T) error) ([]T, error) {
 	if err := LockFile(l.file); err != nil {
 		return nil, fmt.Errorf("%s: %w", l.path, err)
 	}
@@ -116,7 +120,7 @@ func (l *Log[T]) loadValues(checkValue func(*T) error) ([]T, error) {
 	if err != nil {
 		return nil, err
 	}
-	values, size, err := decodeLines(l.path, content, checkValue)
+	values, size, err := decodeLines(l.path, content, maxLineBytes, checkValue)
 	if err == nil && size < len(content) {
 		err = os.Truncate(l.path, int64(size))
 	}

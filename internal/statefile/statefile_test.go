@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const maxEntryBytes = 50
+
 type testEntry struct {
 	Amount int `json:"amount"`
 }
@@ -68,10 +70,10 @@ func TestLogDropsEveryTornTail(t *testing.T) {
 		zeros := make([]byte, len(second)-size)
 		for _, tail := range [][]byte{second[:size], slices.Concat(second[:size], zeros), slices.Concat(zeros, second[len(zeros):])} {
 			require.NoError(t, os.WriteFile(path, slices.Concat(first, tail), 0o600))
-			entries, err := ReadLog(path, checkEntry)
+			entries, err := ReadLog(path, maxEntryBytes, checkEntry)
 			require.NoError(t, err, "%q", tail)
 			require.Equal(t, []testEntry{{1}}, entries)
-			log, _, err := OpenLog(path, checkEntry)
+			log, _, err := OpenLog(path, maxEntryBytes, checkEntry)
 			require.NoError(t, err)
 			require.NoError(t, errors.Join(log.Append(&testEntry{2}), log.Close()))
 			content, err := os.ReadFile(path)
@@ -86,10 +88,10 @@ func TestDamagedLineIsReportedAndHidesNoOther(t *testing.T) {
 	for _, damaged := range [][]byte{bytes.Replace(encodeLine(t, 2), []byte(":2"), []byte(":3"), 1), []byte("{\x00\x00}\n"), []byte("{}\n")} {
 		content := slices.Concat(encodeLine(t, 1), damaged, []byte(`{"amount": 4}`))
 		require.NoError(t, os.WriteFile(path, content, 0o600))
-		entries, err := ReadLog(path, checkEntry)
+		entries, err := ReadLog(path, maxEntryBytes, checkEntry)
 		require.ErrorContains(t, err, "line 2")
 		require.Equal(t, []testEntry{{1}, {4}}, entries)
-		_, _, err = OpenLog(path, checkEntry)
+		_, _, err = OpenLog(path, maxEntryBytes, checkEntry)
 		require.ErrorContains(t, err, "line 2")
 		unchanged, err := os.ReadFile(path)
 		require.NoError(t, err)
@@ -99,11 +101,11 @@ func TestDamagedLineIsReportedAndHidesNoOther(t *testing.T) {
 
 func TestLogHasOneWriterUnderAllNames(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "log")
-	log, _, err := OpenLog(path, checkEntry)
+	log, _, err := OpenLog(path, maxEntryBytes, checkEntry)
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(os.Symlink(path, path+".link"), os.Link(path, path+".hard")))
 	for _, name := range []string{path, path + ".link", path + ".hard"} {
-		_, _, err := OpenLog(name, checkEntry)
+		_, _, err := OpenLog(name, maxEntryBytes, checkEntry)
 		require.ErrorIs(t, err, ErrLocked)
 	}
 	require.NoError(t, os.Rename(path, path+".uploaded"))
