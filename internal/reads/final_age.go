@@ -41,9 +41,13 @@ func (m *Monitor) startHearing() {
 	m.config.Voter.RecordSilence(m.hearing.silence)
 }
 
-// detectSilence extends the silence to now if too few other members have been heard for maxStatusInterval.
+// detectSilence extends the silence to now if too few other members have been heard for maxStatusInterval, or this validator does not vote yet.
 func (m *Monitor) detectSilence(now time.Time) {
 	state, parameters, elapsed := &m.hearing, &m.config.Members.Parameters, now.Sub(m.contact.origin)
+	if !m.env.GetPermissions().CanVote { // It decides no entry, whatever it hears, and answers no terminal.
+		state.silence = snow.Silence{Start: beforeStart, End: elapsed}
+		return
+	}
 	if elapsed-state.heardAt <= maxStatusInterval || parameters.Alpha == 1 {
 		return
 	}
@@ -63,7 +67,9 @@ func (m *Monitor) detectSilence(now time.Time) {
 
 // tickHearing follows updateFreshness.
 func (m *Monitor) tickHearing(now time.Time) {
-	m.detectSilence(now)
+	if m.detectSilence(now); !m.env.GetPermissions().CanVote {
+		m.config.Voter.RecordSilence(m.hearing.silence)
+	}
 	if end := m.hearing.silence.End; m.freshness.coveredTime >= end || now.Sub(m.contact.origin)-end > silenceCatchUpTime {
 		m.config.Voter.ReleaseDecisions()
 	}

@@ -110,3 +110,21 @@ func TestNewPaymentIsNotDatedBeforeItsSubmission(t *testing.T) {
 		})
 	}
 }
+
+// KB1821. A restarted validator receives statuses and batches for a checkpoint or two before it runs rounds.
+func TestPaymentThatBecameFinalBeforeVotingResumedIsNotDatedLater(t *testing.T) {
+	for _, delay := range []time.Duration{200 * time.Millisecond, 700 * time.Millisecond, 1200 * time.Millisecond} {
+		runWithEachPhase(t, func(n *testNetwork, spend *lane.Payment, times map[int]time.Time) {
+			restarted := n.startValidator(4)
+			n.runFor(delay)
+			n.submitPayment(0, spend)
+			n.waitUntil("validator 4 votes", func() bool {
+				require.True(t, restarted.isVoting() || restarted.reads.MeasureSilenceAge() > 0, "a checkpoint would date its payments by its arrival")
+				return restarted.isVoting()
+			})
+			n.runFor(3 * time.Second)
+			require.Contains(t, times, 0)
+			require.False(t, times[4].After(times[0].Add(maxRefreshAge)), "%v after validator 0", times[4].Sub(times[0]))
+		})
+	}
+}
