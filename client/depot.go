@@ -181,6 +181,7 @@ func (d *depot) captureVoucher(ctx context.Context, fare *Fare, capture *Capture
 			}
 			timeout = payment.MaxRangedLifetime // A declined capture is refused only after its last epoch.
 		}
+		isForeign := !isResumed && d.isProvenFinal(ctx, &record.Payment)
 		result, err := d.submitCapture(ctx, &record.Payment, timeout)
 		if result.Evidence == "" && isResumed { // The validators can have forgotten its outcome, but its register never does.
 			record.Epoch, refusal = record.Payment.LastEpoch, err
@@ -193,7 +194,7 @@ func (d *depot) captureVoucher(ctx context.Context, fare *Fare, capture *Capture
 		isFirst, err := d.recordOutcome(&record)
 		if result.Status == payment.StatusFinal {
 			// Another journal can have sent the same payment before, and this one for a voucher that differs only in its amount.
-			if capture.Status = CaptureUnattributed; isFirst && (isResumed || !result.IsRepeat) {
+			if capture.Status = CaptureUnattributed; isFirst && !isForeign {
 				capture.setCaptured(CaptureFinal, &record.Payment, d.network)
 			}
 			return err
@@ -232,6 +233,18 @@ func (d *depot) getFinalCapture(voucher *payment.Voucher) (signed payment.Signed
 	defer d.finalMutex.Unlock()
 	signed, isCaptured = d.finalCaptures[getVoucherNumber(voucher)]
 	return signed, isCaptured
+}
+
+// isProvenFinal reports whether the first gateway that answers proves a capture that this journal has not sent yet.
+// Result.IsRepeat cannot replace it, because a gateway can set that for a new payment.
+func (d *depot) isProvenFinal(ctx context.Context, signed *payment.Signed) bool {
+	ctx, cancel := context.WithTimeout(ctx, forgottenOutcomeTimeout)
+	defer cancel()
+	reader, id := saleReader{client: d.client, sale: Sale{payee: signed.Payee, amount: signed.Amount, reference: signed.Reference}}, signed.ComputeID(d.network)
+	found, err := awaitFirstValue(queryWithFanout(ctx, d.client, 1, func(gateway string) (*reportedPayment, error) {
+		return reader.findProvenPayment(ctx, gateway, func(claim *reportedPayment) bool { return claim.PaymentID == id })
+	}))
+	return err == nil && found != nil
 }
 
 func (d *depot) submitCapture(ctx context.Context, signed *payment.Signed, timeout time.Duration) (Result, error) {

@@ -89,6 +89,23 @@ func TestSecondJournalReportsTheSamePaymentAsEarlier(t *testing.T) {
 	})
 }
 
+// KB1824. After a silence, a gateway dates a new payment before its submission.
+func TestRepeatClaimHidesNoFirstCapture(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.requireReserve("reserve", 2000, testTerm)
+		gateway := f.interceptPayments(payment.KindCapture, func(signed payment.Signed, writer http.ResponseWriter, request *http.Request) {
+			f.executePayment(signed.Payment)
+			f.stateMutex.Lock()
+			final := f.outcomes[signed.ComputeID(f.GetID())]
+			final.finalAt = final.finalAt.Add(-2 * time.Second)
+			f.outcomes[signed.ComputeID(f.GetID())] = final
+			f.stateMutex.Unlock()
+			f.serveGateway(writer, request)
+		})
+		require.Equal(t, "captured 200", f.captureFares("journal", []Fare{f.takeFare("reserve", 200)}, gateway))
+	})
+}
+
 func TestTwoVouchersOfOnePaymentAreCountedOnce(t *testing.T) {
 	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
 		f.requireReserve("reserve", 2000, testTerm)

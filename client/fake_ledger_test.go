@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/payment"
 )
 
@@ -37,9 +38,10 @@ type ledgerVersion struct {
 
 // ledgerOutcome is that of a final payment.
 type ledgerOutcome struct {
-	fields  payment.Payment
-	epoch   uint64
-	finalAt time.Time
+	fields   payment.Payment
+	epoch    uint64
+	finalAt  time.Time
+	sequence uint64
 }
 
 func newFakeLedger(f *fakeNetwork) *fakeLedger {
@@ -130,7 +132,7 @@ func (l *fakeLedger) executePayment(fields payment.Payment) (declineCode string)
 	if state.Commit(transition); len(transition.Applied) == 0 {
 		return "deposit_too_small"
 	}
-	l.outcomes[fields.ComputeID(l.GetID())] = ledgerOutcome{fields, epoch, time.Now()}
+	l.outcomes[fields.ComputeID(l.GetID())] = ledgerOutcome{fields, epoch, time.Now(), payer.NextSequence}
 	if l.settled[fields.GetRequestKey()] = payment.StatusDuplicate; fields.IsVoid() {
 		l.settled[fields.GetRequestKey()] = payment.StatusRefused
 	}
@@ -154,6 +156,8 @@ func (l *fakeLedger) serveGateway(writer http.ResponseWriter, request *http.Requ
 		writeJSON(writer, http.StatusOK, l.readAccount(requireValue(payment.ParseAddress(segments[3]))))
 	case segments[2] == "sales":
 		l.serveSale(writer, request)
+	case strings.HasSuffix(request.URL.Path, "/receipt"):
+		l.serveReceipt(writer, request, requireValue(payment.ParseID(segments[3])))
 	default:
 		l.serveQuery(writer, request)
 	}
@@ -249,4 +253,18 @@ func (l *fakeLedger) serveSale(writer http.ResponseWriter, request *http.Request
 		}
 	}
 	writeJSON(writer, http.StatusOK, response)
+}
+
+func (l *fakeLedger) serveReceipt(writer http.ResponseWriter, request *http.Request, id payment.ID) {
+	l.stateMutex.Lock()
+	defer l.stateMutex.Unlock()
+	final, isFinal := l.outcomes[id]
+	if !isFinal || final.epoch < l.firstRetainedEpoch || final.epoch > l.getCertifiedNumber() {
+		l.serveQuery(writer, request)
+		return
+	}
+	header := &ledger.Header{NetworkID: l.GetID(), Number: final.epoch, PaymentCount: 1, PaymentsRoot: payment.HashPaymentLeaf(id, &final.sequence)}
+	proof := receipt.Build(id, header, l.buildCertificate(header, l.quorum), 0, nil)
+	proof.Sequence = &final.sequence
+	writeJSON(writer, http.StatusOK, proof)
 }

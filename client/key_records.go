@@ -110,7 +110,7 @@ func (w *Wallet) createKeyRecord(ctx context.Context, recordType payment.KeyReco
 	if err != nil {
 		return Result{}, err
 	} else if existing.IsVerified {
-		return w.resumeKeyRecord(ctx, request, isPending, &existing)
+		return w.resumeKeyRecord(ctx, request, isPending, &existing, recordType, key)
 	}
 	result, err := w.sendTransfer(ctx, request)
 	if err != nil {
@@ -124,16 +124,32 @@ func (w *Wallet) createKeyRecord(ctx context.Context, recordType payment.KeyReco
 	return result, checkKeyRecord(&created)
 }
 
-// resumeKeyRecord succeeds for a record that exists only if it resolves the unknown outcome of an earlier call. An older record can have a successor.
-func (w *Wallet) resumeKeyRecord(ctx context.Context, request payment.Request, isPending bool, existing *Account) (Result, error) {
+// resumeKeyRecord succeeds for a record that exists only if it resolves the unknown outcome of an earlier call, and the record has no successor.
+func (w *Wallet) resumeKeyRecord(ctx context.Context, request payment.Request, isPending bool, existing *Account, recordType payment.KeyRecordType, key payment.Address) (Result, error) {
 	if isPending {
-		ctx, cancel := context.WithTimeout(ctx, forgottenOutcomeTimeout)
+		sendContext, cancel := context.WithTimeout(ctx, forgottenOutcomeTimeout)
 		defer cancel()
-		if result, err := w.sendTransfer(ctx, request); err == nil {
+		if result, err := w.sendTransfer(sendContext, request); err == nil && w.isLatestRecord(ctx, recordType, key, &result) {
 			return result, checkKeyRecord(existing)
 		}
 	}
 	return Result{}, cmp.Or(checkKeyRecord(existing), ErrKeyRecorded)
+}
+
+// isLatestRecord reports whether the account that can replace the record of result has made no payment since. That is this wallet's
+// account for a signer, and key for a recovery account, whose payments cannot be ordered against the record.
+func (w *Wallet) isLatestRecord(ctx context.Context, recordType payment.KeyRecordType, key payment.Address, result *Result) bool {
+	c := w.config.Client
+	if recordType != payment.RecordSigner {
+		recovery, err := c.readAccountOrAbsence(ctx, key, result.Epoch)
+		return err == nil && recovery.NextSequence == 0
+	}
+	proof, err := c.FetchReceipt(ctx, result.PaymentID)
+	if err != nil || proof.Sequence == nil {
+		return false
+	}
+	recovery, err := c.readExistingAccount(ctx, w.GetAddress(), proof.Epoch)
+	return err == nil && recovery.NextSequence == *proof.Sequence+1
 }
 
 func checkKeyRecord(record *Account) error {

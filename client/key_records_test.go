@@ -40,6 +40,38 @@ func TestRepeatedReplacementSucceedsOnceAfterALostAnswer(t *testing.T) {
 	})
 }
 
+// KB1825. Another wallet file of the recovery account replaces the key again.
+func TestRepeatedReplacementFailsAfterALaterOne(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		require.ErrorAs(t, f.replaceKey(f.losePayments(payment.KindTransfer, true)), new(*OutcomeUnknownError))
+		f.runWallet("other", time.Minute, nil, func(wallet *Wallet) {
+			requireValue(wallet.ReplaceKey(limitTime(t, time.Minute), f.reserve.Operator, payment.NewKey([32]byte{9}).GetAddress()))
+		})
+		require.ErrorIs(t, f.replaceKey(), ErrKeyRecorded)
+	})
+}
+
+// KB1825. The recovery account can have named a successor once it has made a payment.
+func TestRepeatedRecoveryRecordSucceedsOnlyWithoutAPossibleSuccessor(t *testing.T) {
+	for recovery, expectedError := range map[payment.Address]error{shop: nil, transportKey.GetAddress(): ErrKeyRecorded} {
+		runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+			setRecovery := func(gateways ...http.HandlerFunc) (err error) {
+				f.runWallet("reserve", time.Minute, gateways, func(wallet *Wallet) {
+					_, err = wallet.SetRecoveryAccount(limitTime(t, time.Minute), wallet.GetAddress(), recovery)
+				})
+				return err
+			}
+			require.ErrorAs(t, setRecovery(f.losePayments(payment.KindTransfer, true)), new(*OutcomeUnknownError))
+			f.runCall(time.Minute, nil, func(c *Client) {
+				wallet := requireValue(OpenWallet(WalletConfig{Client: c, Key: transportKey, Path: f.getFile("recovery").Path}))
+				defer func() { require.NoError(t, wallet.Close()) }()
+				requireValue(wallet.SetRecoveryAccount(limitTime(t, time.Minute), f.reserve.Owner, payment.NewKey([32]byte{9}).GetAddress()))
+			})
+			require.ErrorIs(t, setRecovery(), expectedError)
+		})
+	}
+}
+
 func TestRecoveryAccountIsReportedAsSetWithoutItsFunds(t *testing.T) {
 	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
 		f.runWallet("reserve", time.Minute, nil, func(wallet *Wallet) {

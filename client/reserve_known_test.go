@@ -1,12 +1,16 @@
 package client
 
 import (
+	"fmt"
+	"os"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/payment"
 )
 
 func TestOnlyOneOfTwoSimultaneousJournalsReportsACapture(t *testing.T) {
@@ -35,5 +39,22 @@ func TestBackupThatSignsWithoutAConnectionDeniesNoRider(t *testing.T) {
 		f.copyFile("reserve", "backup")
 		fares := []Fare{f.takeFare("reserve", 200), f.takeFare("backup", 200)}
 		require.NotContains(t, f.captureFares("journal", fares), "dishonest", "the honest rider is denied")
+	})
+}
+
+// The earlier release has refreshed the file, and sent a lock without a reference whose answer was lost.
+func TestReserveFileOfTheFirstFormatResumesItsOwnLock(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1822", "another reserve file") {
+		return
+	}
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		status := requireValue(f.openReserve("reserve", 2000, time.Now().Add(time.Hour)))
+		require.NoError(t, os.WriteFile(f.getFile("reserve").Path, fmt.Appendf(nil, `{"format":"voltra/reserve-file/1","network_id":"%s",`+
+			`"reserve":{"owner":"%s","operator":"%s","voucher_key":"%[2]s"},"checkpoint":{"number":%[4]d,"cutoff":"2000-01-01T00:00:00Z"},"balance":"2000","deadline":%d}`,
+			f.GetID(), f.reserve.Owner, f.reserve.Operator, f.getCertifiedNumber(), status.Deadline.Unix()), 0o600))
+		deadline, lastEpoch := time.Now().Add(testTerm), payment.ComputeLastEpoch(f.getCertifiedNumber(), reservePaymentLifetime)
+		require.Empty(t, f.executePayment(payerKey.SignLock(f.GetID(), f.reserve, 1, uint64(deadline.Unix()), lastEpoch).Payment))
+		_, err := f.openReserve("reserve", 2000, deadline)
+		require.NoError(t, err)
 	})
 }

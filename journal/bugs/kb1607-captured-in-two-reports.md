@@ -4,7 +4,7 @@
 
 **Cause.** Within one epoch both sign the same payment, and the depot ignored that the gateway reported it as a repeat. One journal also counted a payment twice for two vouchers that differ only in their amount.
 
-**Invariant: `captured` is the first report of a payment.** A repeat is `captured_earlier`, and a second voucher of one payment is `number_used`.
+**Invariant: `captured` is the first report of a payment.** A payment that was final before is `captured_earlier` ([KB1824](kb1824-new-capture-reported-earlier.md)), and a second voucher of one payment is `number_used`.
 
 **What remains (KB1730).** Two depots that both record the same payment before it is final. They send the same bytes and get the same answers, so neither can know that it is the second. Both reports have the same `payment_id`.
 The only free fields of a capture are its last epoch and its lowest sequence number. A random last epoch would leave one collision in 240, and delay each loss by up to eight minutes, so it was not built. A fix needs a free field in the ledger's format.

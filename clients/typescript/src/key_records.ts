@@ -2,6 +2,8 @@
 import { decodeAddress, encodeAddress } from "./address.js";
 import { computeHash, concatenateBytes, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
 import { type CertifiedCall, TRANSFER_EPOCH_SECONDS, TRANSFER_LIFETIME_SECONDS } from "./certified_call.js";
+import { runWithTimeout } from "./http.js";
+import { queryReceipt } from "./query.js";
 import type { PaymentRequest } from "./request.js";
 import { DEFAULT_TIMEOUT_MILLIS, type Result } from "./submission.js";
 import { getStatus } from "./wallet/record.js";
@@ -55,6 +57,17 @@ async function sendTransfer(call: CertifiedCall, wallet: Wallet, request: Paymen
   return wallet.sendPayment({ ...request, lastEpoch: await call.computeLastEpoch(TRANSFER_EPOCH_SECONDS) }, { ...call.options, timeoutMillis });
 }
 
+/**
+ * Reports whether the account that can replace the record of result has made no payment since. That is the account
+ * of wallet for a signer, and key for a recovery account, whose payments cannot be ordered against the record.
+ */
+async function isLatestRecord(call: CertifiedCall, wallet: Wallet, type: number, key: string, { paymentId, epoch }: Result): Promise<boolean> {
+  if (type !== KEY_RECORD_TYPES.signer) return (await call.readAccountOrAbsence(key, epoch)).nextSequence === 0n;
+  const { ranking, networkCheck, updater } = call.context;
+  const verdict = await runWithTimeout(DEFAULT_TIMEOUT_MILLIS, call.signal, (signal) => queryReceipt(ranking.gateways, networkCheck, updater, paymentId, signal));
+  return "receipt" in verdict && (await call.readExistingAccount(wallet.address, verdict.receipt.epoch)).nextSequence === BigInt(verdict.receipt.sequence!) + 1n;
+}
+
 export async function createKeyRecord(call: CertifiedCall, wallet: Wallet, type: number, account: string, key: string): Promise<Result> {
   const [deposit, { index, checkpoint }] = [call.context.network.getMinFirstDeposit(), await call.readAccount(account)];
   if (index === undefined) throw new RangeError(`no gateway proves an account for ${account}; it needs a first deposit`);
@@ -63,10 +76,9 @@ export async function createKeyRecord(call: CertifiedCall, wallet: Wallet, type:
   // If the record exists, only the outcome of an earlier payment is missing.
   const { request, isPending } = findTransfer(wallet, record, deposit, 0n, existing.isVerified ? 0 : checkpoint!.number);
   if (existing.isVerified) {
-    // Any record but that of an interrupted call can have a successor.
     const resumed = isPending && (await sendTransfer(call, wallet, request, DEFAULT_TIMEOUT_MILLIS).catch(() => undefined));
     checkKeyRecord(existing);
-    if (resumed) return resumed;
+    if (resumed && (await isLatestRecord(call, wallet, type, key, resumed).catch(() => false))) return resumed;
     throw new KeyRecordedError(`the ledger has already recorded the key ${key} for account ${account}; it is in effect unless a later one has replaced it`);
   }
   const result = await sendTransfer(call, wallet, request);

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import * as voltra from "../dist/index.js";
-import { attestOutcome, network as baseNetwork, proveAccounts, startGateways } from "./fixture.js";
+import { attestOutcome, buildReceipt, network as baseNetwork, proveAccounts, startGateways } from "./fixture.js";
 import { createStorage } from "./memory_storage.js";
 
 const [account, recovery, successor] = await Promise.all([1, 2, 3].map(voltra.Key.deriveTestWallet));
@@ -15,18 +15,22 @@ async function openRecoveryWallet(context, mode) {
   const gateways = await startGateways(context, [async (url, request) => {
     if (url.pathname.endsWith("/status")) return { network_id: network.id };
     if (url.pathname.includes("/sales/")) return { payments: [] };
+    if (url.pathname.endsWith("/receipt")) return buildReceipt(url.pathname.split("/").at(-2), 0);
     if (request.method === "GET") return url.pathname.endsWith("/proof") ? proveAccounts(accounts)(url) : { balance: "1000", next_sequence: "0" };
     const body = await json(request);
     const signed = voltra.parsePayment(JSON.stringify({ signature: "00".repeat(64), ...(body.payment ?? body) }));
     const id = await voltra.computePaymentId(network.id, signed);
     if (body.payment || signed.payee === successor.address) refusedIds.add(id);
-    if (gateway.mode !== "loses requests" && !refusedIds.has(id) && !accounts.some(([address]) => address === signed.payee)) accounts.push([signed.payee, signed.amount, 0n]);
+    if (gateway.mode !== "loses requests" && !refusedIds.has(id) && !accounts.some(([address]) => address === signed.payee)) {
+      accounts.push([signed.payee, signed.amount, 0n]);
+      accounts[1][2]++;
+    }
     gateway.onPayment?.();
     return gateway.mode === "correct" ? attestOutcome(id, refusedIds.has(id) ? "refused" : "final", [...Array(10).keys()]) : new Promise(() => {});
   }]);
   const wallet = await new voltra.Client({ network, gateways }).openWallet({ key: recovery, storage: createStorage() });
   context.after(() => wallet.close());
-  return { gateway, wallet };
+  return { gateway, wallet, accounts };
 }
 
 /** Calls replaceKey, and aborts it once the gateway has its payment. */
@@ -41,6 +45,14 @@ test("a repeated replacement succeeds once after a lost answer", async (context)
   await interruptReplacement(wallet, gateway);
   gateway.mode = "correct";
   await wallet.replaceKey(account.address, successor.publicKey);
+  await assert.rejects(wallet.replaceKey(account.address, successor.publicKey), voltra.KeyRecordedError);
+});
+
+test("KB1825: a repeated replacement fails after a later payment of the recovery account", async (context) => {
+  const { gateway, wallet, accounts } = await openRecoveryWallet(context, "loses answers");
+  await interruptReplacement(wallet, gateway);
+  gateway.mode = "correct";
+  accounts[1][2]++;
   await assert.rejects(wallet.replaceKey(account.address, successor.publicKey), voltra.KeyRecordedError);
 });
 

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import * as voltra from "../dist/index.js";
-import { network } from "./fixture.js";
+import { attestOutcome, network } from "./fixture.js";
 import { createStorage } from "./memory_storage.js";
 import { createRequest, getNowSeconds, operator, owner, reserve, startLedger, takeFare } from "./reserve_ledger.js";
 
@@ -123,6 +123,21 @@ test("old proofs deny no rider", async (context) => {
   assert.equal(await ledger.captureFares([await takeFare(wallet, 200n)], journal, 2000), "unknown 200");
 });
 
+/** Returns the entry of GET /v1/sales for the last capture of journal. */
+async function listCapture(journal) {
+  const { payment } = JSON.parse(journal.lines.at(-1));
+  const [, outcome] = attestOutcome(await voltra.computePaymentId(network.id, voltra.parsePayment(JSON.stringify(payment))), "final", [...Array(10).keys()]);
+  return { ...payment, sequence: payment.min_sequence, ...outcome };
+}
+
+test("KB1824: a gateway's claim of a repeat hides no first capture", async (context) => {
+  const ledger = await startLedger(context);
+  const wallet = await ledger.openStorage();
+  await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS);
+  ledger.addedAgeMillis = 2000;
+  assert.equal(await ledger.captureFares([await takeFare(wallet, 200n)]), "captured 200");
+});
+
 test("a payment counts as captured once, and a dearer fare of its voucher is listed", async (context) => {
   const [ledger, journal] = [await startLedger(context), createStorage()];
   const wallet = await ledger.openStorage();
@@ -131,6 +146,7 @@ test("a payment counts as captured once, and a dearer fare of its voucher is lis
   const exit = { ...single, type: "completion", amount: "10", tap_id: voltra.createReference() };
   assert.equal(await ledger.captureFares([exit], journal), "captured 10");
   ledger.passSeconds(1);
+  ledger.saleResponse = { payments: [await listCapture(journal)] };
   assert.equal(await ledger.captureFares([exit]), "captured_earlier 10");
   assert.equal(await ledger.captureFares([single], journal), "captured_earlier 10; lost second_exit 500");
   await assert.rejects(ledger.captureFares([exit], createStorage(journal.lines.map((line) => line.replace('"completion"', '"hold"')))), /damaged/);

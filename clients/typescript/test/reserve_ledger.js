@@ -14,7 +14,7 @@ export const createRequest = (amount) => ({ payee: operator.address, amount, ref
 
 /** beforeLock runs once before the next lock, and saleResponse answers each search for a capture. */
 export async function startLedger(context) {
-  const ledger = { balance: 0n, sequence: 0n, registers: new Map(), finalTimes: new Map(), depositCount: 0, saleResponse: { payments: [] } };
+  const ledger = { balance: 0n, sequence: 0n, registers: new Map(), finalTimes: new Map(), depositCount: 0, addedAgeMillis: 0, saleResponse: { payments: [] } };
   const applyPayment = ({ amount, expiresAt, ranged: { kind, nonce } }) => {
     const index = kind === "lock" ? DEADLINE_REGISTER : getRegisterIndex(nonce);
     const [value, expiry] = [ledger.registers.get(index) ?? 0n, BigInt(expiresAt)];
@@ -46,7 +46,7 @@ export async function startLedger(context) {
     await delays.get(id); // A retry waits too.
     if (!ledger.finalTimes.has(id) && !ledger.replay && applyPayment(signed)) ledger.finalTimes.set(id, Date.now());
     const [status, body] = attestOutcome(id, ledger.finalTimes.has(id) ? "final" : "refused", [...Array(10).keys()]);
-    return [status, { ...body, age_ms: Date.now() - (ledger.finalTimes.get(id) ?? Date.now()) }];
+    return [status, { ...body, age_ms: ledger.addedAgeMillis + Date.now() - (ledger.finalTimes.get(id) ?? Date.now()) }];
   }]);
   context.mock.timers.enable({ apis: ["Date"], now: Date.now() }); // A header then changes only with the state or with passSeconds.
   const client = new voltra.Client({ network, gateways });

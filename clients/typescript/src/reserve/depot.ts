@@ -110,6 +110,7 @@ class Depot {
         record = { status: "pending", payment: await signCapture(this.#networkId, this.key, voucher, tap.amount, lastEpoch), type: tap.type, tap_id: tap.tapId };
         await this.journal.appendRecord(record);
       }
+      const isForeign = !isResumed && (await this.#isProvenFinal(record.payment));
       const submission = await this.call.createSubmission(record.payment);
       const verdict = await submission.awaitVerdict(isResumed ? DEFAULT_TIMEOUT_MILLIS : Infinity);
       if (verdict.kind === "unknown" && isResumed) { // The validators can have forgotten its outcome, but its register never does.
@@ -120,10 +121,18 @@ class Depot {
       if (verdict.kind === "unknown" || verdict.value === "invalid_signature") return void (await submission.buildResult(verdict)); // It throws the cause.
       // A duplicate has moved no money: another voucher of the reserve has the same reference.
       record = { ...record, status: verdict.value.status as JournalRecord["status"], epoch: verdict.value.epoch };
-      const result = await submission.buildResult(verdict).catch(() => undefined); // The record has the refusal.
-      if (record.status === "final") return this.#recordFinalCapture(item, record, isResumed || !result?.isRepeat);
+      await submission.buildResult(verdict).catch(() => {}); // The record has the refusal.
+      if (record.status === "final") return this.#recordFinalCapture(item, record, !isForeign);
       await this.journal.appendRecord(record);
     }
+  }
+
+  /** Reports whether the first gateway that answers proves a capture that this journal has not sent yet. isRepeat cannot replace it, because a gateway can set that for a new payment. */
+  async #isProvenFinal(signed: SignedPayment): Promise<boolean> {
+    const isSought = ({ payer, amount, expiresAt, ranged }: Payment) =>
+      payer === signed.payer && amount === signed.amount && expiresAt === signed.expiresAt && ranged?.nonce === signed.ranged!.nonce && ranged.lastEpoch === signed.ranged!.lastEpoch;
+    const sale = { payee: signed.payee, amount: signed.amount, reference: signed.reference };
+    return this.#createReader().queryGateways(async (gateway, signal) => ({ value: (await findProvenPayment(this.call.context, sale, gateway, isSought, signal)) !== undefined, rank: Infinity })).catch(() => false);
   }
 
   /** Runs after all captures. It names the voucher that has each used number, and the owners who have signed one twice. */

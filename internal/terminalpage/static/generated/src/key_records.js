@@ -1,6 +1,8 @@
 import { decodeAddress, encodeAddress } from "./address.js";
 import { computeHash, concatenateBytes, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
 import { TRANSFER_EPOCH_SECONDS, TRANSFER_LIFETIME_SECONDS } from "./certified_call.js";
+import { runWithTimeout } from "./http.js";
+import { queryReceipt } from "./query.js";
 import { DEFAULT_TIMEOUT_MILLIS } from "./submission.js";
 import { getStatus } from "./wallet/record.js";
 export const KEY_RECORD_TYPES = { firstRecovery: 1, nextRecovery: 2, signer: 3 };
@@ -36,6 +38,13 @@ function findTransfer(wallet, payee, amount, sequence, checkpoint) {
 async function sendTransfer(call, wallet, request, timeoutMillis = Infinity) {
     return wallet.sendPayment({ ...request, lastEpoch: await call.computeLastEpoch(TRANSFER_EPOCH_SECONDS) }, { ...call.options, timeoutMillis });
 }
+async function isLatestRecord(call, wallet, type, key, { paymentId, epoch }) {
+    if (type !== KEY_RECORD_TYPES.signer)
+        return (await call.readAccountOrAbsence(key, epoch)).nextSequence === 0n;
+    const { ranking, networkCheck, updater } = call.context;
+    const verdict = await runWithTimeout(DEFAULT_TIMEOUT_MILLIS, call.signal, (signal) => queryReceipt(ranking.gateways, networkCheck, updater, paymentId, signal));
+    return "receipt" in verdict && (await call.readExistingAccount(wallet.address, verdict.receipt.epoch)).nextSequence === BigInt(verdict.receipt.sequence) + 1n;
+}
 export async function createKeyRecord(call, wallet, type, account, key) {
     const [deposit, { index, checkpoint }] = [call.context.network.getMinFirstDeposit(), await call.readAccount(account)];
     if (index === undefined)
@@ -46,7 +55,7 @@ export async function createKeyRecord(call, wallet, type, account, key) {
     if (existing.isVerified) {
         const resumed = isPending && (await sendTransfer(call, wallet, request, DEFAULT_TIMEOUT_MILLIS).catch(() => undefined));
         checkKeyRecord(existing);
-        if (resumed)
+        if (resumed && (await isLatestRecord(call, wallet, type, key, resumed).catch(() => false)))
             return resumed;
         throw new KeyRecordedError(`the ledger has already recorded the key ${key} for account ${account}; it is in effect unless a later one has replaced it`);
     }

@@ -82,6 +82,7 @@ class Depot {
                 record = { status: "pending", payment: await signCapture(this.#networkId, this.key, voucher, tap.amount, lastEpoch), type: tap.type, tap_id: tap.tapId };
                 await this.journal.appendRecord(record);
             }
+            const isForeign = !isResumed && (await this.#isProvenFinal(record.payment));
             const submission = await this.call.createSubmission(record.payment);
             const verdict = await submission.awaitVerdict(isResumed ? DEFAULT_TIMEOUT_MILLIS : Infinity);
             if (verdict.kind === "unknown" && isResumed) {
@@ -92,11 +93,16 @@ class Depot {
             if (verdict.kind === "unknown" || verdict.value === "invalid_signature")
                 return void (await submission.buildResult(verdict));
             record = { ...record, status: verdict.value.status, epoch: verdict.value.epoch };
-            const result = await submission.buildResult(verdict).catch(() => undefined);
+            await submission.buildResult(verdict).catch(() => { });
             if (record.status === "final")
-                return this.#recordFinalCapture(item, record, isResumed || !result?.isRepeat);
+                return this.#recordFinalCapture(item, record, !isForeign);
             await this.journal.appendRecord(record);
         }
+    }
+    async #isProvenFinal(signed) {
+        const isSought = ({ payer, amount, expiresAt, ranged }) => payer === signed.payer && amount === signed.amount && expiresAt === signed.expiresAt && ranged?.nonce === signed.ranged.nonce && ranged.lastEpoch === signed.ranged.lastEpoch;
+        const sale = { payee: signed.payee, amount: signed.amount, reference: signed.reference };
+        return this.#createReader().queryGateways(async (gateway, signal) => ({ value: (await findProvenPayment(this.call.context, sale, gateway, isSought, signal)) !== undefined, rank: Infinity })).catch(() => false);
     }
     async attributeNumbers(items) {
         const signedKeys = new Map();

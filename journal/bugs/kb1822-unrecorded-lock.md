@@ -1,0 +1,14 @@
+# KB1822: a reserve file of format 1 is locked out by its own lock (open)
+
+**Found** by a model tester, on five validator processes. An extension by the earlier release applied but exited with 4. The repeat with this release was rejected, and no file could sign until the new deadline. The money stays the rider's.
+
+**Cause.** Format 1 records no lock before its outcome. Such a file has the same fields as a backup from before an extension, and the ledger has the same deadline and sequence number in both cases. Adopting the lock loses fares in the second ([KB1820](kb1820-first-format-adopts-lock.md)).
+
+| Option | Verdict |
+|---|---|
+| Adopt it while the file's own deadline lasts | Built, and removed with KB1820 |
+| Search for the lock's receipt, with the last epochs that follow the file's checkpoint | By reasoning, it works only within the retention. Not built |
+
+**Workaround.** Repeat an interrupted `open` before the upgrade.
+
+**Test:** `TestReserveFileOfTheFirstFormatResumesItsOwnLock`, which is expected to fail.
