@@ -166,13 +166,15 @@ func newExceededSaleError(amount, unrefundedAmount, saleAmount uint64) error {
 
 // payRefund ignores a failure to update the entry, which then stays reserved, so that the next call repeats the update.
 func (w *Wallet) payRefund(ctx context.Context, refund *payment.Refund, entry *walletlog.RefundEntry, isNew bool) (payment.Signed, Result, error) {
-	signed, result, err := w.sendRefund(ctx, refund, entry, isNew)
+	signed, result, err := w.sendRefund(ctx, refund, entry)
+	declined, isDeclined := errors.AsType[*DeclinedError](err)
+	isConfirmedUnpaid := isDeclined && declined.Code == CodeRefundExceedsSale // Otherwise a newer copy of the wallet file can have paid an earlier reservation.
 	_, isRefused := errors.AsType[*RefusedError](err)
 	switch isVerified := result.Evidence != EvidenceTrust; {
 	case err == nil && isVerified:
 		entry.Paid = &walletlog.PaidRefund{Payment: signed, Epoch: result.Epoch, PaidAt: cmp.Or(result.PaidAt, time.Now().UTC())}
 		_ = w.refunds.RecordPayment(entry)
-	case isRefused && isVerified, signed.Amount == 0 && isNew:
+	case isRefused && isVerified, signed.Amount == 0 && (isNew || isConfirmedUnpaid):
 		_ = w.refunds.ReleaseRefund(entry)
 	}
 	return signed, result, err

@@ -17,16 +17,21 @@ import (
 const saleReceiptTimeout = 8 * time.Second
 
 // sendRefund is Send with the confirmation of a refund, which it asks for at most once.
-func (w *Wallet) sendRefund(ctx context.Context, refund *payment.Refund, entry *walletlog.RefundEntry, isNew bool) (payment.Signed, Result, error) {
+func (w *Wallet) sendRefund(ctx context.Context, refund *payment.Refund, entry *walletlog.RefundEntry) (payment.Signed, Result, error) {
 	var decline error
 	confirmOnce := sync.OnceValue(func() bool {
 		decline = w.confirmRefund(refund, entry)
 		return decline == nil
 	})
-	if isNew && w.mayLackRefunds(ctx, refund) && !confirmOnce() {
+	request := refund.GetRequest(w.config.Client.config.Network.GetID())
+	isSigned, err := w.HasPayment(request) // A reservation precedes the confirmation, so only a payment shows that it was given.
+	if err != nil {
+		return payment.Signed{}, Result{}, err
+	}
+	if !isSigned && w.mayLackRefunds(ctx, refund) && !confirmOnce() {
 		return payment.Signed{}, Result{}, decline
 	}
-	signed, result, err := w.sendRequest(ctx, refund.GetRequest(w.config.Client.config.Network.GetID()), func(payment.Request) bool { return confirmOnce() })
+	signed, result, err := w.sendRequest(ctx, request, func(payment.Request) bool { return confirmOnce() })
 	return signed, result, cmp.Or(decline, err)
 }
 

@@ -46,11 +46,16 @@ type ListedPayment struct {
 	IsLiteral bool
 }
 
+// quotePrefixes are the only apostrophes and spaces that parseReference accepts before a literal reference.
+var quotePrefixes = []string{"'", "' ", "''"}
+
 // ListQuotedRequests returns the only other requests that a literal row can have had. No spreadsheet computes
-// such a reference, but one can remove the apostrophe that has marked it as text.
+// such a reference, but one can remove the apostrophes that have marked it as text.
 func (p *ListedPayment) ListQuotedRequests() (requests []payment.Request) {
 	for _, text := range listLiteralForms(p.Request.Reference) {
-		requests = append(requests, payment.Request{Payee: p.Request.Payee, Amount: p.Request.Amount, Reference: computeReference("'" + text)})
+		for _, prefix := range quotePrefixes {
+			requests = append(requests, payment.Request{Payee: p.Request.Payee, Amount: p.Request.Amount, Reference: computeReference(prefix + text)})
+		}
 	}
 	return requests
 }
@@ -118,12 +123,19 @@ func parseReference(reader *csvfile.Reader) (reference payment.Reference, err er
 			return reference, reader.WrapError(referenceColumn, errUnstableReference)
 		}
 		text = strconv.FormatUint(number, 10)
-	case convertedPattern.MatchString(text):
+	case convertedPattern.MatchString(text), hasUnlistedQuotePrefix(text):
 		return reference, reader.WrapError(referenceColumn, errUnstableReference)
 	case !textPattern.MatchString(text):
 		return reference, reader.WrapError(referenceColumn, errors.New("expected 1 to 200 ASCII characters, with which a repeated command recognizes the row"))
 	}
 	return computeReference(text), nil
+}
+
+// hasUnlistedQuotePrefix reports whether text is a literal reference after a prefix that quotePrefixes lacks.
+func hasUnlistedQuotePrefix(text string) bool {
+	unquoted := strings.TrimLeft(text, "' ")
+	isLiteral := new(payment.Reference).UnmarshalText([]byte(strings.ReplaceAll(unquoted, "-", ""))) == nil
+	return isLiteral && !slices.Contains(quotePrefixes, strings.TrimSuffix(text, unquoted))
 }
 
 func computeReference(text string) payment.Reference {

@@ -62,3 +62,21 @@ func TestListThatCouldBeMisreadIsRejectedOrMarked(t *testing.T) {
 		require.NotEmpty(t, list.Ambiguity, content)
 	}
 }
+
+// KB1832
+func TestQuotedLiteralIsRejectedOrRecognizedAfterASave(t *testing.T) {
+	const header = "payee,amount,reference\n@,1,"
+	for _, literal := range []string{"0f8fad5b-d9cb-469f-a165-70867728950e", "0F8FAD5BD9CB469FA16570867728950E"} {
+		saved, err := readPayments(header + literal)
+		require.NoError(t, err)
+		for _, prefix := range []string{"'", "' ", "''"} {
+			quoted, err := readPayments(header + prefix + literal)
+			require.NoError(t, err)
+			require.Contains(t, saved.Payments[0].ListQuotedRequests(), quoted.Payments[0].Request, prefix)
+		}
+		for _, prefix := range []string{"'" + "''", "' ' ", "'' "} {
+			_, err := readPayments(header + prefix + literal)
+			require.ErrorContains(t, err, "can change this value", prefix)
+		}
+	}
+}

@@ -5,11 +5,13 @@ package walletlog
 //	refunds: sale's reference 16 | refund ID -> RefundEntry as JSON; the bucket's sequence counts the reservations
 //	sums:    "s" | sale ID 32, or "t" | Unix day u64 | till -> the reserved and paid amount, as JSON
 //	digests: see digest_tree.go; new in version 2
-//	meta:    "owner" -> network_id 32 | payer 32, "digest" -> the root of the digests; new in version 2
+//	meta:    "owner" -> network_id 32 | payer 32, "digest" -> the root of the digests,
+//	         "transaction" -> the ID u64 of the last transaction of version 2; new in version 2
 //
 // An amount is reserved before its payment is signed, and is released only once no payment of it can apply.
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -27,6 +29,10 @@ import (
 const RefundsSuffix = ".refunds"
 
 var refundsBucket, sumsBucket = []byte("refunds"), []byte("sums")
+
+var transactionKey = []byte("transaction")
+
+func encodeTransactionID(id int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(id)) }
 
 var errCorruptRefunds = errors.New("the file is corrupt, so the wallet cannot tell which refunds it has paid; restore a current copy")
 
@@ -96,7 +102,14 @@ func (l *Log) OpenRefunds() (*Refunds, error) {
 			} else if len(meta.Get(ownerKey)) != ownerSize {
 				return errCorruptRefunds
 			}
-			return l.account.checkEncoded(meta.Get(ownerKey))
+			if err := l.account.checkEncoded(meta.Get(ownerKey)); err != nil || bytes.Equal(meta.Get(transactionKey), encodeTransactionID(transaction.ID()-1)) {
+				return err
+			}
+			// A writer of version 1 has committed since, and has not updated the digests.
+			if errors.Join(transaction.DeleteBucket(digestsBucket), transaction.DeleteBucket(metaBucket)) != nil {
+				return errCorruptRefunds
+			}
+			return migrateRefunds(transaction, l.account)
 		})
 	})
 	if err != nil && r.database != nil {
@@ -161,7 +174,10 @@ func (r *Refunds) commitUpdate(update func(*bbolt.Tx) error) error {
 	err := r.database.Update(func(transaction *bbolt.Tx) error {
 		id := transaction.ID()
 		transaction.OnCommit(func() { r.transactionID = id })
-		return update(transaction)
+		if err := update(transaction); err != nil {
+			return err
+		}
+		return transaction.Bucket(metaBucket).Put(transactionKey, encodeTransactionID(id))
 	})
 	if err != nil {
 		return err
@@ -181,14 +197,17 @@ func (r *Refunds) runChecked(operation func() error) error {
 		if r.failure != nil {
 			return r.failure
 		}
-		r.failure = errReplacedRefunds // It stays after a panic, which can leave the locks of bbolt held.
+		r.failure = errReplacedRefunds
 		if info, err := os.Stat(r.path); err != nil || !os.SameFile(info, r.fileInfo) || info.Size() < r.fileInfo.Size() {
 			return r.failure
 		}
 		if r.failure = r.database.View(r.checkTransactionID); r.failure != nil {
 			return r.failure
 		}
-		return operation()
+		r.failure = errCorruptRefunds // It stays after a panic, which can leave the locks of bbolt held.
+		err := operation()
+		r.failure = nil
+		return err
 	})
 }
 

@@ -3,6 +3,7 @@ package walletlog
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
 
 	"voltra.dev/voltra/internal/walletstate"
 	"voltra.dev/voltra/payment"
@@ -135,4 +137,33 @@ func TestIndexThatIsReplacedWhileOpenIsAnError(t *testing.T) {
 	require.ErrorContains(t, err, "replaced while it was open")
 	require.ErrorContains(t, log.Rewrite(walletstate.Content{}, listSales(3, 1), 0), "replaced while it was open")
 	require.Error(t, log.Close())
+}
+
+// KB1834
+func TestRefundsOpenAfterAWriterOfVersion1(t *testing.T) {
+	refunds, err := openRefunds(t, nil, 0)
+	require.NoError(t, err)
+	require.NoError(t, refunds.ReserveRefund(newRefundEntry("a", 100), allowAnySums))
+	require.NoError(t, refunds.database.Update(func(transaction *bbolt.Tx) error {
+		added := newRefundEntry("c", 300)
+		putValue := func(bucketName, key []byte, value any) {
+			encoded, err := json.Marshal(value)
+			require.NoError(t, err)
+			require.NoError(t, transaction.Bucket(bucketName).Put(key, appendCRC(slices.Concat(key, encoded), 0)[len(key):]))
+		}
+		saleKey, tillKey := added.encodeSumKeys()
+		putValue(refundsBucket, added.encodeKey(), added)
+		putValue(sumsBucket, saleKey, 400)
+		putValue(sumsBucket, tillKey, 400)
+		return transaction.Bucket(refundsBucket).SetSequence(3)
+	}))
+	require.True(t, checkRefundsOrError(t, readFile(t, refunds.path)))
+}
+
+func TestRefundsStayUnusableAfterAPanic(t *testing.T) {
+	refunds, err := openRefunds(t, nil, 0)
+	require.NoError(t, err)
+	require.ErrorIs(t, refunds.runChecked(func() error { panic("invalid page") }), errCorruptRefunds)
+	_, _, err = refunds.FindRefund(newRefundEntry("a", 100))
+	require.ErrorIs(t, err, errCorruptRefunds)
 }
