@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"voltra.dev/voltra/internal/walletstate"
@@ -33,10 +34,22 @@ func (w *Wallet) findPaidAmount(ctx context.Context, request payment.Request) (a
 	return 0, emptyCount > 0
 }
 
-// isPaidWithOtherAmount reports whether a gateway proves that the account has paid the request of signed with another amount.
-func (w *Wallet) isPaidWithOtherAmount(ctx context.Context, signed *payment.Signed) bool {
-	request := signed.GetRequest()
-	request.MinAmount = 1
-	paidAmount, _ := w.findPaidAmount(ctx, request)
-	return paidAmount != 0 && paidAmount != signed.Amount
+// submitAfterSearch submits a chosen amount only after a search with an answer, and cancels it if another amount is proven.
+// Between the searches it asks for the outcome, which discloses no signature.
+func (w *Wallet) submitAfterSearch(ctx context.Context, task walletstate.Task) (Result, error) {
+	request := task.Signed.GetRequest()
+	request.MinAmount, task.ChecksAmount, task.GracePeriod = 1, false, 0
+	for ; ; sleepFor(ctx, pollInterval) {
+		if paidAmount, isAnswered := w.findPaidAmount(ctx, request); isAnswered {
+			if paidAmount != 0 && paidAmount != task.Signed.Amount {
+				task.Kind = walletstate.TaskCancel
+			}
+			return w.sendTask(ctx, &task)
+		}
+		queryContext, cancel := context.WithTimeout(ctx, walletstate.QueryTimeout)
+		result, err := w.sendTask(queryContext, &walletstate.Task{Kind: walletstate.TaskObserve, Signed: task.Signed})
+		if cancel(); result.Status != payment.StatusPending || errors.Is(err, errForgotten) || ctx.Err() != nil {
+			return result, err
+		}
+	}
 }

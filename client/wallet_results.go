@@ -63,7 +63,7 @@ func (w *Wallet) describeFailure(ctx context.Context, reply *walletstate.Reply) 
 		return fmt.Errorf("the request expired at %s, and the clock of this device shows %s%s",
 			payment.FormatTime(reply.ExpiresAt), payment.FormatTime(uint64(time.Now().Unix())), checks.describeClock())
 	case walletstate.FailureUnfunded:
-		return &DeclinedError{Code: "insufficient_funds", Detail: fmt.Sprintf("account %s has never been funded", w.config.Key.GetAddress())}
+		return &DeclinedError{Code: "insufficient_funds", Detail: fmt.Sprintf("account %s has no balance", w.config.Key.GetAddress())}
 	case walletstate.FailureSequenceUnknown:
 		return errors.New("no payment was signed, because the sequence number is unavailable: the wallet file is new, the request has no last_epoch, and no gateway has reported the account")
 	case walletstate.FailureWrongNetwork:
@@ -80,7 +80,11 @@ func (w *Wallet) describeFailure(ctx context.Context, reply *walletstate.Reply) 
 	case walletstate.FailureUnconfirmed:
 		return &DeclinedError{Code: CodeConfirmationRequired, Detail: "the account can have payments that this wallet file lacks, and the request has no last_epoch, so the ledger would not detect a second payment of it"}
 	case walletstate.FailureAmountUnconfirmed:
-		return &DeclinedError{Code: CodeConfirmationRequired, Detail: "no gateway has told whether another device of the account has paid this request, and the ledger would not detect a second payment with another amount"}
+		const detail = "no gateway has told whether another device of the account has paid this request, and the ledger would not detect a second payment with another amount"
+		if reply.Record.State == walletstate.StatePending {
+			return &OutcomeUnknownError{PaymentID: w.computeID(signed), Cause: errors.New(detail + "; the payment is pending, and needs a confirmation to be returned again")}
+		}
+		return &DeclinedError{Code: CodeConfirmationRequired, Detail: detail}
 	case walletstate.FailureSubmissionUnconfirmed:
 		newest := &reply.Uncancelled[len(reply.Uncancelled)-1]
 		return &DeclinedError{Code: CodeSubmissionUnconfirmed, Detail: fmt.Sprintf("earlier payments for shops have no verified outcome, and a new payment would not cancel them: %d in all, the last one of %s to %s",

@@ -45,6 +45,9 @@ func (w *Wallet) runPaymentTask(ctx context.Context, task *walletstate.Task) Set
 		Task: task.ID, Status: result.Status, IsVerified: result.Evidence != EvidenceTrust, Epoch: result.Epoch,
 		VoidStatus: result.voidStatus, Reason: result.Reason, IsForgotten: errors.Is(settlement.Err, errForgotten), IsDeclined: result.isDeclined,
 	}
+	if refused, isRefused := errors.AsType[*RefusedError](settlement.Err); isRefused {
+		ended.IsUnfunded = refused.Code == "insufficient_funds"
+	}
 	if result.Status.IsPaid() {
 		ended.PaidAtMillis = cmp.Or(result.PaidAt, time.Now()).UnixMilli()
 	}
@@ -63,8 +66,8 @@ func (w *Wallet) sendTask(ctx context.Context, task *walletstate.Task) (Result, 
 			return result, err
 		}
 	}
-	if task.ChecksAmount && w.isPaidWithOtherAmount(ctx, &task.Signed) {
-		task.Kind = walletstate.TaskCancel
+	if task.ChecksAmount {
+		return w.submitAfterSearch(ctx, *task)
 	}
 	var s *submission
 	var signerError error

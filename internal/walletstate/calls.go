@@ -54,6 +54,9 @@ func (e StartIdleWait) applyTo(m *Machine) { m.startCall(e.Call, idleWait{}) }
 
 func (e StartResume) applyTo(m *Machine) {
 	for _, pending := range m.listPendingEntries() {
+		if m.hasReplacedSigner(&pending.Record) {
+			m.storeFlag(pending, &pending.IsSuperseded, true)
+		}
 		m.startCallTask(e.Call, pending, pending.needsAmountCheck())
 	}
 	m.resolveCoins()

@@ -12,6 +12,8 @@ type amountSearch struct {
 	isPaid bool
 }
 
+func (s *amountSearch) isUnanswered() bool { return s.isStarted && !s.isAnswered }
+
 // isSearchable reports whether the payer chooses the amount of request, and gateways list its payments.
 func isSearchable(request payment.Request) bool {
 	return request.MinAmount != 0 && request.LastEpoch != 0 && !request.IsReusable && request.Reference != payment.Reference{}

@@ -17,7 +17,8 @@ import (
 const (
 	// MaxPendingCount is the most payments of one payer that a gateway admits at once.
 	MaxPendingCount = 1 << 14
-	// maxFillerCount is the widest gap that the wallet fills. The payments behind a wider one expire.
+	// maxFillerCount is the widest gap that the wallet fills at once. The payments behind a wider one expire,
+	// unless it consists of lost spends.
 	maxFillerCount = 1024
 )
 
@@ -97,11 +98,14 @@ func (m *Machine) fillGaps() {
 		sequence, behindGap := m.findFreeSequence()
 		var expiresAt uint64
 		for _, waiting := range behindGap {
-			if waiting.State == StatePending && !waiting.IsFiller && waiting.getMinSequence()-sequence <= maxFillerCount {
+			isFillable := waiting.getMinSequence()-sequence <= maxFillerCount || waiting.getMinSequence() <= m.lostSpentCount
+			if waiting.State == StatePending && !waiting.IsFiller && isFillable {
 				expiresAt = max(expiresAt, waiting.Signed.ExpiresAt)
 			}
 		}
-		if expiresAt <= m.refusedFillerExpiry || isExpired(m.now, expiresAt) {
+		if sequence < m.lostSpentCount && sequence-m.counters.SpentCount >= maxFillerCount { // The outcome of a filler continues the loop.
+			return
+		} else if expiresAt <= m.refusedFillerExpiry || isExpired(m.now, expiresAt) {
 			return
 		}
 		fields := payment.Payment{Sequence: sequence, Payee: m.config.Key.GetAddress(), Amount: 1, ExpiresAt: expiresAt}

@@ -142,3 +142,44 @@ func TestFilesPayOneChosenAmountAfterAnyAttempt(t *testing.T) {
 func TestReplacementKeyCancelsThePendingPaymentOfTheEarlierKey(t *testing.T) {
 	runScenario(t, (*model).runKeyReplacement)
 }
+
+// signForShop leaves a pending payment in the file.
+func (m *model) signForShop(device *modelDevice, request payment.Request) payment.Payment {
+	m.startPurchase(device, StartPurchase{Request: request, IsHandOver: true})
+	m.runUntilIdle(device)
+	return device.lastReply.Record.Signed.Payment
+}
+
+// runUnansweredSearch repeats the request of a pending chosen amount while no gateway answers a search.
+func (m *model) runUnansweredSearch() {
+	device, request := m.devices[0], m.newRequest(4, true)
+	request.MinAmount, request.Reference, request.LastEpoch = 2, payment.Reference{1}, m.getEpoch()+100
+	m.signForShop(device, request)
+	m.dropsSearches = true
+	m.signForShop(device, request)
+	require.Equal(m.t, FailureAmountUnconfirmed, device.lastReply.Failure)
+	m.startPurchase(device, StartPurchase{Request: request})
+	m.runTask(device)
+	require.Equal(m.t, []any{TaskSubmit, true}, []any{device.tasks[0].Kind, device.tasks[0].ChecksAmount})
+}
+
+// KB1830
+func TestUnansweredSearchDisclosesNoPendingAmount(t *testing.T) {
+	runScenario(t, (*model).runUnansweredSearch)
+}
+
+func (m *model) runResumptionWithReplacementKey() {
+	device := m.devices[0]
+	earlier := m.signForShop(device, m.newRequest(2, false))
+	m.key = payment.NewKey([32]byte{3}).WithAccount(payerKey.GetAddress())
+	m.openFile(device, m.random.IntN(2) == 0)
+	m.startResumption(device)
+	m.runUntilIdle(device)
+	status, _ := m.getStatus(earlier)
+	require.Equal(m.t, payment.StatusRefused, status)
+}
+
+// KB1838
+func TestResumptionSubmitsNoSignatureOfAnEarlierKey(t *testing.T) {
+	runScenario(t, (*model).runResumptionWithReplacementKey)
+}

@@ -65,6 +65,8 @@ type PaymentTaskEnded struct {
 	Reason                  payment.Reason
 	PaidAtMillis            int64
 	IsForgotten, IsDeclined bool
+	// IsUnfunded means that a gateway has named insufficient funds as the cause of a refusal.
+	IsUnfunded bool
 }
 
 // GapClaimed is a gateway's claim that the payment of a running task waits for an earlier coin.

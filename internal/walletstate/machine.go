@@ -49,7 +49,9 @@ type Machine struct {
 	sales map[SaleKey]*entry
 	// refusedFillerExpiry is the latest expiry of a refused filler. Another one with that expiry would be refused too.
 	refusedFillerExpiry uint64
-	hasWriteFailed      bool
+	// lostSpentCount is Counters.SpentCount before a restore of the network has lowered it.
+	lostSpentCount uint64
+	hasWriteFailed bool
 
 	account    accountQueries
 	pipeline   pipeline

@@ -66,7 +66,8 @@ type model struct {
 	dropsSearches bool
 	clockOffset   time.Duration // of the devices
 	// hasLostSpends means that the ledger was restored from an earlier state.
-	hasLostSpends bool
+	hasLostSpends  bool
+	hasZeroBalance bool
 	// disclosed holds the payments and voids that a shop or a gateway has seen, and can submit at any time.
 	disclosed []payment.Payment
 	// mayCancel holds the payments whose cancellation the payer has permitted, by Sign or by Cancel.
@@ -130,7 +131,7 @@ func (m *model) applyEvent(device *modelDevice, event Event) Actions {
 		require.LessOrEqual(m.t, counters.SpentCount-counters.TrustedSpendCount, uint64(len(m.spends)), "SpentCount is no lower bound")
 		require.GreaterOrEqual(m.t, counters.SpentCount, previous.SpentCount)
 	}
-	require.True(m.t, m.deviceCount > 1 || counters.SkippedAtMillis == 0, "the only file assumes a second one")
+	require.True(m.t, m.deviceCount > 1 || m.hasLostSpends || counters.SkippedAtMillis == 0, "the only file assumes a second one")
 	device.file.writes = append(device.file.writes, actions.Writes...)
 	if ended, hasPayment := event.(PaymentTaskEnded); hasPayment && ended.IsDeclined && !running[ended.Task].entry.IsFiller {
 		device.declinedAt[running[ended.Task].entry.Signed.Payment] = len(device.file.writes)
@@ -172,7 +173,7 @@ func (m *model) applyCallEvent(device *modelDevice, running modelCall, event Eve
 		return
 	}
 	device.lastReply, device.calls = reply, slices.DeleteFunc(device.calls, func(other modelCall) bool { return other == running })
-	require.False(m.t, reply.Failure == FailureUnconfirmed && m.deviceCount == 1, "the only file needs a confirmation")
+	require.False(m.t, reply.Failure == FailureUnconfirmed && m.deviceCount == 1 && !m.hasLostSpends, "the only file needs a confirmation")
 	if running.purchase == nil || reply.Failure != FailureNone {
 		return
 	}
@@ -294,7 +295,7 @@ func (m *model) runPaymentTask(task Task) PaymentTaskEnded {
 	case task.Kind == TaskObserveVoid:
 		subject = void
 	case task.Kind == TaskObserve:
-	case task.Kind == TaskCancel, task.IsExpired, subject.Amount == unfundedAmount,
+	case task.Kind == TaskCancel, task.IsExpired, subject.Amount == unfundedAmount, m.hasZeroBalance,
 		task.ChecksAmount && !slices.Contains([]uint64{0, subject.Amount}, m.findPaidAmount(subject.GetRequest())):
 		m.sendEntry(void)
 	default:
@@ -307,6 +308,7 @@ func (m *model) runPaymentTask(task Task) PaymentTaskEnded {
 		return ended
 	}
 	ended.Status, ended.Reason = m.getStatus(subject)
+	ended.IsUnfunded = m.hasZeroBalance && task.Kind == TaskSubmit && ended.Status == payment.StatusRefused
 	if ended.IsVerified, ended.Epoch = true, m.getEpoch(); m.drawFault() {
 		ended.Reason, ended.Epoch = chooseElement(m.random, payment.ReasonConflict, payment.ReasonExpired), ended.Epoch+chooseElement[uint64](m.random, 0, 0, 1<<40)
 	}

@@ -45,8 +45,10 @@ func (e GapClaimed) applyTo(m *Machine) {
 }
 
 // dropLostSpends requires an account that reflects every resolved payment.
+// The file cannot tell where its own spends end, and another file can have spent coins since the restore, so it explains none.
 func (m *Machine) dropLostSpends(proof *AccountProofEnded) {
 	if c := &m.counters; proof.NextSequence < c.SpentCount && !proof.HasLaterPayments && !m.config.TrustsGateways {
+		m.lostSpentCount, c.ExplainedCount = max(m.lostSpentCount, c.SpentCount), 0
 		c.SpentCount, c.BaseCount, m.pipeline.state = proof.NextSequence, proof.NextSequence, pipelineClosed
 		m.fillGaps()
 	}

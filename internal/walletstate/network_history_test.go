@@ -3,11 +3,13 @@ package walletstate
 // TestWriteTraces adds these scenarios to the traces of the TypeScript wallet.
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -46,15 +48,102 @@ func (m *model) runRestore() {
 	}
 	m.spends, m.hasLostSpends, m.now = m.spends[:m.random.IntN(4)], true, m.now.Add(time.Minute)
 	m.openFile(device, false)
-	m.startPurchase(device, StartPurchase{Request: newRequest()})
+	hasKeptSpends := len(m.spends) > 0 // The file cannot tell them from those of another file (KB1833).
+	m.startPurchase(device, StartPurchase{Request: newRequest(), IsConfirmedUnpaid: hasKeptSpends})
 	if task := device.tasks[0]; task.Kind == TaskSubmit { // A ranged purchase reads no account.
 		m.applyEvent(device, GapClaimed{task.ID})
 	}
 	m.runUntilIdle(device)
 	require.Equal(m.t, StateFinal, device.lastReply.Record.State)
 	require.Empty(m.t, device.machine.ListPending())
-	require.Equal(m.t, StateFinal, m.sendRequest(device, newRequest()).Record.State)
-	require.Zero(m.t, device.machine.counters.SkippedAtMillis)
+	m.startPurchase(device, StartPurchase{Request: newRequest(), IsConfirmedUnpaid: hasKeptSpends})
+	m.runUntilIdle(device)
+	require.Equal(m.t, StateFinal, device.lastReply.Record.State)
+	require.Equal(m.t, hasKeptSpends, device.machine.counters.SkippedAtMillis != 0)
+}
+
+// repeatRequestAfterRestore loses 4 spends of the first file, lets the second one pay paidCount requests, and gives the first one the last of them.
+func (m *model) repeatRequestAfterRestore(paidCount int) Reply {
+	first, second, keptCount := m.devices[0], m.devices[1], m.random.IntN(3)
+	for range keptCount + 4 {
+		m.sendRequest(first, m.newRequest(2, false))
+	}
+	m.spends, m.hasLostSpends, m.now = m.spends[:keptCount], true, m.now.Add(time.Minute)
+	for range paidCount {
+		m.startPurchase(second, StartPurchase{Request: m.newRequest(2, false), IsConfirmedUnpaid: true})
+		m.runUntilIdle(second)
+	}
+	m.now = m.now.Add(6 * time.Second)
+	m.openFile(first, false)
+	return m.sendRequest(first, m.requests[len(m.requests)-1])
+}
+
+func (m *model) runRestoreWithSecondFile() {
+	require.Equal(m.t, FailureUnconfirmed, m.repeatRequestAfterRestore(chooseElement(m.random, 1, 2, 3, 5)).Failure)
+}
+
+// runRestoreWithWideGap sends a ranged payment from a file that has lost more than maxFillerCount spends.
+func (m *model) runRestoreWithWideGap() {
+	const lostCount = maxFillerCount + 8
+	device := m.devices[0]
+	m.hasLostSpends, device.file.writes = true, []Write{{Counters: Counters{SpentCount: lostCount, BaseCount: lostCount, ExplainedCount: lostCount}}}
+	m.openFile(device, false)
+	request := m.newRequest(2, true)
+	request.LastEpoch = m.getEpoch() + 100
+	m.startPurchase(device, StartPurchase{Request: request})
+	submission := device.tasks[0]
+	m.applyEvent(device, GapClaimed{submission.ID})
+	for len(device.tasks) > 1 { // The gateway holds the submission, and ends the other tasks in order.
+		task := device.tasks[1]
+		if device.tasks = slices.Delete(device.tasks, 1, 2); task.Kind == TaskProveAccount {
+			m.applyEvent(device, m.runAccountTask(task))
+		} else {
+			m.endPaymentTask(device, m.runPaymentTask(task))
+		}
+		require.LessOrEqual(m.t, len(device.tasks), maxFillerCount+1)
+	}
+	m.runUntilIdle(device)
+	require.Equal(m.t, StateFinal, device.lastReply.Record.State)
+}
+
+// runTrustedTime lets a trusted gateway end the retention of a skipped coin with false checkpoint times.
+func (m *model) runTrustedTime() {
+	first, second, request := m.devices[0], m.devices[1], m.newRequest(2, false)
+	request.ExpiresAt = 0
+	m.sendRequest(first, request)
+	m.now = m.now.Add(time.Minute)
+	require.Equal(m.t, FailureUnconfirmed, m.sendRequest(second, request).Failure)
+	second.trustsGateways = true
+	m.openFile(second, false)
+	proof := m.proveAccount(second.machine.counters.ProvenCheckpoint + m.random.Uint64N(2))
+	proof.TimeMillis += (40 * day).Milliseconds()
+	m.applyEvent(second, proof)
+	second.trustsGateways = false
+	m.openFile(second, false)
+	require.Equal(m.t, FailureUnconfirmed, m.sendRequest(second, request).Failure)
+}
+
+// KB1833
+func TestFileAsksAfterARestoreHasLostItsSpends(t *testing.T) {
+	runScenario(t, (*model).runRestoreWithSecondFile)
+}
+
+// The sequence number equals that of the file, so the file asks for no proof.
+func TestFileAsksAfterAnotherHasRespentAllItsLostCoins(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1833", "the request is paid again") {
+		return
+	}
+	require.Equal(t, FailureUnconfirmed, newModel(t, modelCase{2, false}, 0, nil).repeatRequestAfterRestore(4).Failure, "the request is paid again")
+}
+
+// KB1837
+func TestRangedPaymentIsFinalAfterManyLostSpends(t *testing.T) {
+	newModel(t, modelCase{1, false}, 0, nil).runRestoreWithWideGap()
+}
+
+// KB1839
+func TestTrustedTimeEndsNoConfirmationOfAVerifyingWallet(t *testing.T) {
+	runScenario(t, (*model).runTrustedTime)
 }
 
 // KB1750

@@ -35,6 +35,8 @@ type pipeline struct {
 	// inFlight holds the unresolved exact payments that Send has signed, until one of their tasks ends without an outcome.
 	inFlight     map[*entry]struct{}
 	waitingCalls map[CallID]struct{}
+	// unfundedFenceCount counts the fences that were refused for insufficient funds. Their voids open nothing, because two files can sign the same one.
+	unfundedFenceCount int
 }
 
 func (p *pipeline) closeIfIdle() {
@@ -63,7 +65,8 @@ func (p *purchase) needsFence(m *Machine, reservedCount uint64) bool {
 
 func (p *purchase) sendFence(m *Machine, sequence uint64) Reply {
 	fields := payment.Payment{
-		Sequence: sequence, Payee: m.config.Key.GetAddress(), Amount: 1, Reference: p.FenceReference, ExpiresAt: uint64(m.now.Add(DefaultLifetime).Unix()),
+		Sequence: sequence, Payee: m.config.Key.GetAddress(), Amount: 1, Reference: p.FenceReference,
+		ExpiresAt: max(p.Request.ExpiresAt, uint64(m.now.Add(DefaultLifetime).Unix())), // The device's clock can be slow.
 	}
 	fence, err := m.signPayment(fields, Record{IsFiller: true})
 	if err != nil {

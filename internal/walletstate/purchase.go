@@ -39,6 +39,8 @@ type purchase struct {
 	search            amountSearch
 	// initialProofCount is accountQueries.currentProofCount at the start of the call.
 	initialProofCount int
+	// initialUnfundedCount is pipeline.unfundedFenceCount at the start of the call.
+	initialUnfundedCount int
 }
 
 func (p *purchase) isRanged() bool { return p.Request.LastEpoch != 0 }
@@ -48,7 +50,7 @@ func (p *purchase) getExpiry(m *Machine) uint64 {
 }
 
 func (e StartPurchase) applyTo(m *Machine) {
-	current, key := &purchase{StartPurchase: e, initialProofCount: m.account.currentProofCount}, GetSaleKey(e.Request)
+	current, key := &purchase{StartPurchase: e, initialProofCount: m.account.currentProofCount, initialUnfundedCount: m.pipeline.unfundedFenceCount}, GetSaleKey(e.Request)
 	if m.sales[key] == nil && e.Indexed != nil {
 		m.setRecord(m.addEntry(e.Indexed), *e.Indexed)
 	}
@@ -123,13 +125,16 @@ func (p *purchase) advance(m *Machine, isInterrupted bool) Reply {
 	if p.lacksCheckpoint(m) {
 		return Reply{IsDone: true, Failure: FailureDistantLastEpoch, Record: sale.Record}
 	}
+	if p.IsHandOver && p.search.isUnanswered() {
+		return Reply{IsDone: true, Failure: FailureAmountUnconfirmed, Record: sale.Record}
+	}
 	if p.IsHandOver {
 		sale.HandedOverAtMillis, sale.IsSuspended, sale.IsSuperseded = m.now.UnixMilli(), false, false
 		m.addWrite(sale.Record)
 		return Reply{IsDone: true, Record: sale.Record}
 	}
 	p.stage, p.submitted, p.isRepeat = stageOutcome, sale, sale.callTaskCount > 0
-	m.startCallTask(p.Call, sale, false)
+	m.startCallTask(p.Call, sale, p.search.isUnanswered())
 	return Reply{}
 }
 
@@ -148,7 +153,7 @@ func (p *purchase) repeatOutcome(m *Machine, sale *entry) Reply {
 		kind = TaskSubmit
 	}
 	p.stage, p.submitted, p.isRepeat = stageOutcome, sale, kind != TaskSubmit
-	m.startTask(sale, Task{Kind: kind, Call: p.Call})
+	m.startTask(sale, Task{Kind: kind, Call: p.Call, ChecksAmount: kind == TaskSubmit && sale.needsAmountCheck()})
 	return Reply{}
 }
 
@@ -193,7 +198,7 @@ func (p *purchase) signNewPayment(m *Machine) Reply {
 		return Reply{IsDone: true, Failure: FailureSequenceUnknown}
 	case p.lacksCheckpoint(m):
 		return Reply{IsDone: true, Failure: FailureDistantLastEpoch}
-	case p.search.isStarted && !p.search.isAnswered:
+	case p.search.isUnanswered():
 		return Reply{IsDone: true, Failure: FailureAmountUnconfirmed}
 	case p.needsConfirmation(m):
 		return Reply{IsDone: true, Failure: FailureUnconfirmed}
@@ -206,6 +211,8 @@ func (p *purchase) signNewPayment(m *Machine) Reply {
 		return m.awaitCancellations(uncancelled)
 	case reservedCount >= MaxPendingCount:
 		return Reply{IsDone: true, Failure: FailureFull}
+	case p.reliesOnFile() && !p.IsHandOver && m.pipeline.unfundedFenceCount > p.initialUnfundedCount: // No amount is below that of a fence.
+		return Reply{IsDone: true, Failure: FailureUnfunded}
 	case p.needsFence(m, reservedCount):
 		return p.sendFence(m, sequence)
 	case m.pipeline.state != pipelineOpen && p.reliesOnFile() && (reservedCount > 0 && !p.IsHandOver || m.isVerifyingSpends()):

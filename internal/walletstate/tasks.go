@@ -144,6 +144,9 @@ func (m *Machine) recordOutcome(subject *entry, outcome *PaymentTaskEnded) {
 	record.State, record.IsVerified, record.IsPremature = outcomeStates[outcome.Status], outcome.IsVerified, false
 	record.Epoch, record.Reason, record.PaidAtMillis = outcome.Epoch, outcome.Reason, outcome.PaidAtMillis
 	m.counters.HighestEpoch = max(m.counters.HighestEpoch, outcome.Epoch)
+	if outcome.IsUnfunded && subject == m.pipeline.fence {
+		m.pipeline.unfundedFenceCount++
+	}
 	record.IsVoidUnknown = wasPending && outcome.Status == payment.StatusRefused
 	if wasPending && outcome.Status == payment.StatusFinal {
 		if m.counters.countOwnSpend(record.getMinSequence()); !record.Signed.IsRanged() && !record.isHandedOver() {
@@ -156,7 +159,9 @@ func (m *Machine) recordOutcome(subject *entry, outcome *PaymentTaskEnded) {
 	case record.IsVoidUnknown:
 		m.startBackgroundTask(subject, TaskObserveVoid)
 	case outcome.Status == payment.StatusFinal:
-		m.recordPipelineSpend(subject)
+		if m.recordPipelineSpend(subject); m.counters.SpentCount < m.lostSpentCount && subject.IsFiller {
+			m.fillGaps()
+		}
 	default:
 		m.fillGaps()
 	}

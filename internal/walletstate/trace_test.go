@@ -80,7 +80,7 @@ func convertEvent(event Event) traceObject {
 	case PaymentTaskEnded:
 		return traceObject{
 			"type": "paymentTaskEnded", "task": e.Task, "status": e.Status, "isVerified": e.IsVerified, "epoch": e.Epoch, "reason": e.Reason.String(),
-			"paidAtMillis": e.PaidAtMillis, "isForgotten": e.IsForgotten, "isDeclined": e.IsDeclined,
+			"paidAtMillis": e.PaidAtMillis, "isForgotten": e.IsForgotten, "isDeclined": e.IsDeclined, "isUnfunded": e.IsUnfunded,
 		}
 	case GapClaimed:
 		return traceObject{"type": "gapClaimed", "task": e.Task}
@@ -166,5 +166,12 @@ func TestWriteTraces(t *testing.T) {
 		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runKeyReplacement()
 		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runWrongClocks()
 		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runRestore()
+		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runRestoreWithSecondFile()
+		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runTrustedTime()
+		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runUnansweredSearch()
+		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runListWithSlowClock()
+		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runListOfEmptyAccount()
+		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runResumptionWithReplacementKey()
 	}
+	newModel(t, modelCase{1, false}, 0, json.NewEncoder(output)).runRestoreWithWideGap()
 }

@@ -5,6 +5,9 @@ package walletstate
 func (c *Counters) recordTrust(previous Counters) {
 	c.TrustedSpendCount += c.SpentCount - previous.SpentCount
 	c.TrustedCheckpointCount += c.ProvenCheckpoint - previous.ProvenCheckpoint
+	if c.SkippedAtMillis != previous.SkippedAtMillis && c.ProvenCheckpoint > 0 { // A claimed time needs no new checkpoint.
+		c.TrustedCheckpointCount = max(c.TrustedCheckpointCount, 1)
+	}
 }
 
 // withdrawTrust restores the verified counters, and keeps the claimed sequence number as an assumption.
@@ -13,6 +16,9 @@ func (c *Counters) withdrawTrust() {
 		c.AssumedCount = max(c.AssumedCount, c.SpentCount)
 		c.SpentCount -= c.TrustedSpendCount
 		c.BaseCount = c.SpentCount
+	}
+	if c.TrustedCheckpointCount > 0 && c.SkippedAtMillis != 0 { // A claimed time can have dated it, or ended its retention.
+		c.SkippedAtMillis = undatedMillis
 	}
 	c.ProvenCheckpoint -= c.TrustedCheckpointCount
 	c.TrustedSpendCount, c.TrustedCheckpointCount = 0, 0

@@ -5,7 +5,7 @@
 **Cause.** The wallet's lower bound of the sequence number never fell.
 
 **Fix. Invariant: a certified account whose checkpoint follows every verified outcome replaces the lower bound, also if it is lower.** The wallet asks for one if two gateways report a lower sequence number, or if a gateway claims a gap that the file does not show.
-It then fills the gap below any pending payment. A bound that is too low causes only a conflict.
+It then fills the gap below any pending payment ([KB1837](kb1837-many-lost-spends.md)), and treats the remaining coins as skipped ([KB1833](kb1833-another-file-after-a-restore.md)). A bound that is too low causes only a conflict.
 
 **Failed attempt.** Asking only when the submission had ended came too late, because the command's timeout had passed.
 

@@ -29,6 +29,8 @@ export interface PaymentTaskEnded {
   paidAtMillis: number;
   isForgotten: boolean;
   isDeclined: boolean;
+  /** A gateway has named insufficient funds as the cause of a refusal. */
+  isUnfunded?: boolean;
 }
 
 /** It has no proof. */

@@ -3,7 +3,7 @@ import { type Reply, type StartPurchase, failCall } from "./events.js";
 import { Preparation } from "./preparation.js";
 import { getStatus, isExpired, isSearchable } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, DEFAULT_LIFETIME_MILLIS, type Entry, QUERY_TIMEOUT_MILLIS, type WalletState } from "./state.js";
-import { proveClosed, startBackgroundTask, startCallTask, startTask } from "./tasks.js";
+import { needsAmountCheck, proveClosed, startBackgroundTask, startCallTask, startTask } from "./tasks.js";
 
 /** The most payments of one payer that a gateway admits at once. */
 export const MAX_PENDING_COUNT = 1 << 14;
@@ -14,6 +14,7 @@ export class Purchase {
   readonly #preparation: Preparation;
   /** The payment of the request that was refused or had expired when the call began, or that has lost its coin. */
   #replaceable: Entry | undefined;
+  readonly #initialUnfundedCount: number;
   #submitted: Entry | undefined;
   /** What the call waits for after its preparation: the tasks of #submitted, and then the proof that another payment has spent its coin. */
   #awaited: "outcome" | "conflict" | undefined;
@@ -24,7 +25,7 @@ export class Purchase {
   #search: "running" | "unanswered" | "unpaid" | "paid" | undefined;
 
   constructor(private readonly m: WalletState, private readonly start: StartPurchase) {
-    this.#preparation = new Preparation(m, start);
+    [this.#preparation, this.#initialUnfundedCount] = [new Preparation(m, start), m.pipeline.unfundedFenceCount];
     const [sale, { pipeline }] = [m.sales.get(this.#preparation.saleKey), m];
     if (sale && (sale.record.state === "refused" || isExpired(m.nowMillis, sale.expiresAt))) this.#replaceable = sale;
     if (pipeline.inFlight.size + pipeline.waitingCalls.size === 0) pipeline.state = "closed";
@@ -62,12 +63,13 @@ export class Purchase {
     if ((this.#search === "paid" && !this.#hasLedgerRequest(sale)) || m.hasReplacedSigner(sale.record)) return this.#cancelPayment(sale);
     if (isHandOver && !preparation.isUsableByShop(sale)) return failCall("outcomeUnknown", { record: sale.record });
     if (preparation.lacksCheckpoint) return failCall("distantLastEpoch", { record: sale.record });
+    if (isHandOver && this.#search === "unanswered") return failCall("amountUnconfirmed", { record: sale.record });
     if (isHandOver) {
       m.storeRecord(sale, { handedOverAtMillis: m.nowMillis, isSuspended: false, isSuperseded: false });
       return { isDone: true, record: sale.record };
     }
     [this.#awaited, this.#submitted, this.#isRepeat] = ["outcome", sale, sale.callTaskCount > 0];
-    startCallTask(m, call, sale);
+    startCallTask(m, call, sale, this.#search === "unanswered");
     return {};
   }
 
@@ -98,7 +100,7 @@ export class Purchase {
     if (getStatus(record) !== "pending" && this.m.acceptsOutcome(sale)) return { isDone: true, record, isRepeat: true };
     const kind = record.state === "final" && !this.start.isHandOver && !record.isCancelledByPayer ? "submit" : "observe";
     [this.#awaited, this.#submitted, this.#isRepeat] = ["outcome", sale, kind !== "submit"];
-    startTask(this.m, sale, kind, { call: this.start.call });
+    startTask(this.m, sale, kind, { call: this.start.call, checksAmount: kind === "submit" && needsAmountCheck(sale) });
     return {};
   }
 
@@ -157,6 +159,7 @@ export class Purchase {
     const [uncancelled, reservedCount] = [this.#listUncancelled(), sequence - Math.max(counters.spentCount, counters.assumedCount)];
     if (uncancelled.length > 0) return m.findWait((open) => uncancelled.includes(open)) ?? failCall("submissionUnconfirmed", { uncancelled: uncancelled.map(({ record }) => record) });
     if (reservedCount >= MAX_PENDING_COUNT) return failCall("full");
+    if (reliesOnWallet && !isHandOver && pipeline.unfundedFenceCount > this.#initialUnfundedCount) return failCall("unfunded"); // No amount is below that of a fence.
     if (pipeline.state === "ready" && reliesOnWallet && !isHandOver && (reservedCount > 0 || pipeline.waitingCalls.size + 1 >= MIN_FENCE_CALL_COUNT)) return this.#sendFence(sequence);
     if (pipeline.state !== "open" && reliesOnWallet && ((reservedCount > 0 && !isHandOver) || (hasUnexplainedSpend && m.hasTaskUpTo(counters.spentCount - 1)))) return this.#awaitPipeline();
     const yieldsToPipeline = isRanged && !isHandOver && pipeline.waitingCalls.size > 0 && pipeline.inFlight.size === 0 && preparation.earlierDeadlineMillis > m.nowMillis;
@@ -172,7 +175,7 @@ export class Purchase {
   /** Sends a filler that no other wallet signs. internal/walletstate/pipeline.go has the argument. */
   async #sendFence(sequence: number): Promise<Reply> {
     const [{ m }, { pipeline }] = [this, this.m];
-    const fields = { sequence: BigInt(sequence), payee: m.config.key.address, amount: 1n, reference: this.start.fenceReference, expiresAt: this.#defaultExpiry };
+    const fields = { sequence: BigInt(sequence), payee: m.config.key.address, amount: 1n, reference: this.start.fenceReference, expiresAt: Math.max(this.start.request.expiresAt ?? 0, this.#defaultExpiry) };
     try {
       pipeline.fence = await m.signPayment(fields, { isFiller: true });
     } catch (signerError) {

@@ -114,9 +114,8 @@ export class WalletRequests {
 
   /** It never rejects. */
   async runPaymentTask(task: PaymentTask, signal: AbortSignal, onGap?: () => void): Promise<TaskResult> {
-    const { signed } = task;
-    const paidAmount = task.checksAmount ? (await this.findPaidAmount(getRecordRequest({ signed, hasChosenAmount: true }), signal)).paidAmount : undefined;
-    const kind = paidAmount !== undefined && paidAmount !== signed.amount ? "cancel" : task.kind;
+    if (task.checksAmount) return this.#submitAfterSearch({ ...task, checksAmount: false }, signal, onGap);
+    const { signed, kind } = task;
     const paymentId = await computePaymentId(this.context.network.id, signed);
     if (task.graceMillis > 0) {
       const observed = await runWithTimeout(task.graceMillis, signal, (graceSignal) => this.#awaitOutcome(task, paymentId, ["unreachable", "forgotten"], graceSignal, { observedSubject: "payment" }));
@@ -134,6 +133,16 @@ export class WalletRequests {
     if (kind === "submit" && isKeyRecord(signed.payee)) endsAt.push("denied");
     const result = await this.#awaitOutcome(task, paymentId, endsAt, signal, { expiryVoidBody: voidBody, onGap }, kind === "cancel" ? voidBody : undefined);
     return result.isDenied ? this.#cancelKeyRecord(task, signal) : result;
+  }
+
+  /** Submits a chosen amount only after a search with an answer, and cancels it if another amount is proven. Between the searches it asks for the outcome. */
+  async #submitAfterSearch(task: PaymentTask, signal: AbortSignal, onGap?: () => void): Promise<TaskResult> {
+    for (const { signed } = task; ; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
+      const { paidAmount = signed.amount, isAnswered } = await this.findPaidAmount(getRecordRequest({ signed, hasChosenAmount: true }), signal);
+      if (isAnswered) return this.runPaymentTask(paidAmount === signed.amount ? task : { ...task, kind: "cancel" }, signal, onGap);
+      const observed = await runWithTimeout(QUERY_TIMEOUT_MILLIS, signal, (querySignal) => this.runPaymentTask({ ...task, kind: "observe", call: 0 }, querySignal));
+      if (observed.ended.status !== "pending" || observed.ended.isForgotten || signal.aborted) return observed;
+    }
   }
 
   /** Ends a denied payment, which no void without a proof can end, and which would block later ones until its expiry. */
@@ -170,6 +179,7 @@ export class WalletRequests {
       if (verdict.kind === "verified" && verdict.value !== "invalid_signature") {
         const { status, epoch, reason, paidAtMillis = Date.now() } = verdict.value;
         Object.assign(ended, { status, epoch, reason, isVerified: !this.context.trustGateways, paidAtMillis: status === "refused" ? 0 : paidAtMillis });
+        ended.isUnfunded = settlement.error instanceof DeclinedError && settlement.error.code === "insufficient_funds";
       } else {
         [ended.isForgotten, ended.isDeclined] = [countClaims(["forgotten"]) > 0 && countClaims(["pending"]) === 0, submission.isDeclined];
       }

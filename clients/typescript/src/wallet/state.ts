@@ -59,7 +59,9 @@ export class WalletState {
   readonly searches = new Map<number, (search: AmountSearch) => void>();
   readonly account = { isReading: false, isProving: false, latestRead: NO_READ as AccountRead, readDueMillis: 0, currentProofCount: 0 };
   /** internal/walletstate/pipeline.go says when an exact payment may follow an unresolved one. */
-  readonly pipeline = { state: "closed" as "closed" | "ready" | "fencing" | "open", fence: undefined as Entry | undefined, inFlight: new Set<Entry>(), waitingCalls: new Set<number>() };
+  readonly pipeline = { state: "closed" as "closed" | "ready" | "fencing" | "open", fence: undefined as Entry | undefined, inFlight: new Set<Entry>(), waitingCalls: new Set<number>(), unfundedFenceCount: 0 };
+  /** The lower bound before a restore of the network has lowered it. */
+  lostSpentCount = 0;
   refusedFillerExpiry = 0;
   hasWriteFailed = false;
   lastTaskId = 0;
@@ -101,6 +103,7 @@ export class WalletState {
     if (this.config.trustsGateways) {
       counters.trustedSpendCount += counters.spentCount - this.#storedCounters.spentCount;
       counters.trustedCheckpointCount += counters.provenCheckpoint - this.#storedCounters.provenCheckpoint;
+      if (counters.skippedAtMillis !== this.#storedCounters.skippedAtMillis && counters.provenCheckpoint > 0) counters.trustedCheckpointCount ||= 1; // A claimed time needs no new checkpoint.
     }
     this.#storedCounters = { ...counters };
     this.actions.writes.push({ counters: this.#storedCounters, record });

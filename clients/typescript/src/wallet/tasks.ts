@@ -80,7 +80,9 @@ export function proveSkippedTime(m: WalletState): void {
 export async function fillGaps(m: WalletState): Promise<void> {
   while (!m.hasWriteFailed) {
     const { sequence, behindGap } = m.findFreeSequence();
-    const expiresAt = Math.max(0, ...behindGap.filter((open) => open.isPending && !open.record.isFiller && open.minSequence - sequence <= MAX_FILLER_COUNT).map((open) => open.expiresAt));
+    const isFillable = (open: Entry) => open.minSequence - sequence <= MAX_FILLER_COUNT || open.minSequence <= m.lostSpentCount;
+    const expiresAt = Math.max(0, ...behindGap.filter((open) => open.isPending && !open.record.isFiller && isFillable(open)).map((open) => open.expiresAt));
+    if (sequence < m.lostSpentCount && sequence - m.counters.spentCount >= MAX_FILLER_COUNT) return; // The outcome of a filler continues the loop.
     if (expiresAt <= m.refusedFillerExpiry || isExpired(m.nowMillis, expiresAt)) return;
     const fields = { sequence: BigInt(sequence), payee: m.config.key.address, amount: 1n, reference: ZERO_REFERENCE, expiresAt };
     const filler = await m.signPayment(fields, { isFiller: true }).catch(() => undefined);
@@ -126,6 +128,7 @@ export async function applyAccountProof(m: WalletState, { nextSequence, checkpoi
   }
   if (checkpoint > 0 && checkpoint >= Math.max(counters.highestEpoch, counters.provenCheckpoint)) {
     if (nextSequence < counters.spentCount && !hasLaterPayments && !m.config.trustsGateways) { // A restore of the network has lost spends.
+      [m.lostSpentCount, counters.explainedCount] = [Math.max(m.lostSpentCount, counters.spentCount), 0]; // Another wallet can have spent coins since.
       [counters.spentCount, counters.baseCount, m.pipeline.state] = [nextSequence, nextSequence, "closed"];
       await fillGaps(m);
     }
@@ -171,18 +174,19 @@ function recordPipelineSpend(m: WalletState, spender: Entry): void {
   else if (pipeline.state === "fencing" && pipeline.fence!.record.state === "final" && !m.hasTaskUpTo(pipeline.fence!.minSequence)) pipeline.state = "open";
 }
 
-async function recordOutcome(m: WalletState, entry: Entry, { status, isVerified, epoch, reason, paidAtMillis }: PaymentTaskEnded): Promise<void> {
+async function recordOutcome(m: WalletState, entry: Entry, { status, isVerified, epoch, reason, paidAtMillis, isUnfunded }: PaymentTaskEnded): Promise<void> {
   const wasPending = entry.isPending;
   if (entry.record.isVerified || (getStatus(entry.record) === status && !isVerified)) return;
   m.counters.highestEpoch = Math.max(m.counters.highestEpoch, epoch);
+  if (isUnfunded && entry === m.pipeline.fence) m.pipeline.unfundedFenceCount++;
   if (wasPending && status === "final") {
     m.countOwnSpend(entry.minSequence);
     if (!entry.isRanged && !entry.isHandedOver) m.account.readDueMillis = m.nowMillis + DEFAULT_LIFETIME_MILLIS;
   }
   m.storeRecord(entry, { state: status, isVerified, isPremature: false, epoch, reason, paidAtMillis, isVoidUnknown: wasPending && status === "refused" });
-  if (entry.record.isVoidUnknown) startBackgroundTask(m, entry, "observeVoid");
-  else if (status === "final") recordPipelineSpend(m, entry);
-  else await fillGaps(m);
+  if (entry.record.isVoidUnknown) return startBackgroundTask(m, entry, "observeVoid");
+  if (status === "final") recordPipelineSpend(m, entry);
+  if (status !== "final" || (m.counters.spentCount < m.lostSpentCount && entry.record.isFiller)) await fillGaps(m);
 }
 
 async function recordVoidOutcome(m: WalletState, entry: Entry, isFinal: boolean): Promise<void> {

@@ -80,6 +80,31 @@ test("a pending tip is cancelled once another device has paid the request", asyn
   assert.equal(await fetchDebit(key), 350n);
 });
 
+test("a pending tip is resubmitted only after an answered search", async (context) => {
+  const [key, request] = [await createKey(), { ...(await createRequest(400n, true)), minAmount: 350n }];
+  const [first, second] = await Promise.all([0, 1].map(() => client.openWallet({ key, storage: createStorage() })));
+  await first.signPayment(request, options);
+  await second.sendPayment({ ...request, amount: 350n }, options);
+  await fetchDebit(key); // Every gateway lists the payment once it is certified.
+  const realFetch = globalThis.fetch;
+  const fetchMock = context.mock.method(globalThis, "fetch", (url, init) => (url.includes("/sales/") ? Promise.reject(new TypeError("fetch failed")) : realFetch(url, init)));
+  await assert.rejects(first.signPayment(request, options), { name: "OutcomeUnknownError" });
+  const resumption = first.resumePayments(options);
+  await setTimeout(1000);
+  fetchMock.mock.restore();
+  assert.deepEqual((await resumption).map(({ error }) => error?.name), ["RefusedError"]);
+  await Promise.all([first.close(), second.close()]);
+  assert.equal(await fetchDebit(key), 350n);
+});
+
+test("concurrent purchases of an account without a balance all fail with insufficient_funds", async () => {
+  const wallet = await client.openWallet({ key: await createKey(), storage: createStorage() });
+  await wallet.sendPayment(await createRequest(openingBalance, false), options);
+  const results = await Promise.allSettled(Array.from({ length: 50 }, async () => wallet.sendPayment(await createRequest(1n, false), options)));
+  await wallet.close();
+  assert.deepEqual(results.map(({ reason }) => reason?.code), Array(50).fill("insufficient_funds"));
+});
+
 test("a payment that gateways decline as expired blocks no later purchase", async () => {
   const [key, storage, request] = [await createKey(), createStorage(), await createRequest(350n, true)];
   let wallet = await offlineClient.openWallet({ key, storage });

@@ -4,12 +4,13 @@ import { MAX_PENDING_COUNT } from "./purchase.js";
 export function describeFailure(failure, { record, uncancelled, paymentId, signerError }, writeError) {
     const describeBlocker = (cause) => new WalletDeclinedError("earlier_payment_pending", `payment ${record.paymentId} with sequence number ${record.signed.sequence} ${cause}`);
     const distantText = `lastEpoch of the request is over ${MAX_LIFETIME_EPOCHS} epochs after the newest proven checkpoint, so the payment might not be cancellable`;
+    const searchText = "no gateway has told whether another device of the account has paid this request, and the ledger would not detect a second payment with another amount";
     switch (failure) {
         case "interrupted": return new WalletDeclinedError("interrupted", "the call has timed out or was aborted");
         case "write": return new WalletDeclinedError("storage_failed", `a write has failed: ${writeError}`, writeError);
         case "signer": return new WalletDeclinedError("signer_failed", `${signerError}`, signerError);
         case "requestExpired": return new WalletDeclinedError("expired", `the request has expired by the clock of this device, which shows ${new Date().toISOString()}`);
-        case "unfunded": return new WalletDeclinedError("insufficient_funds", "the account has never been funded");
+        case "unfunded": return new WalletDeclinedError("insufficient_funds", "the account has no balance");
         case "sequenceUnknown": return new WalletDeclinedError("sequence_unknown", "the wallet is new, the request has no lastEpoch, and no gateway has reported the account");
         case "wrongNetwork": return new WalletDeclinedError("wrong_network", "the gateways serve another network");
         case "earlierKept": return describeBlocker(record.isSuspended ? "was declined and has no verified outcome; resume or cancel it" : "is signed for a shop that has not submitted it");
@@ -18,7 +19,7 @@ export function describeFailure(failure, { record, uncancelled, paymentId, signe
         case "unconfirmed":
             return new WalletDeclinedError("confirmation_required", "the account can have payments that this wallet lacks, and the request has no lastEpoch, so the ledger would not detect a second payment of it");
         case "amountUnconfirmed":
-            return new WalletDeclinedError("confirmation_required", "no gateway has told whether another device of the account has paid this request, and the ledger would not detect a second payment with another amount");
+            return record ? new OutcomeUnknownError(record.paymentId, `${searchText}; the payment is pending, and needs a confirmation to be returned again`) : new WalletDeclinedError("confirmation_required", searchText);
         case "submissionUnconfirmed":
             return new WalletDeclinedError("submission_unconfirmed", `${uncancelled.length} earlier payments for shops have no verified outcome, and a new payment would not cancel them`);
         case "outcomeUnknown": return new OutcomeUnknownError(record.paymentId, "it has expired or is being cancelled, and its refusal is not verified yet");

@@ -18,8 +18,11 @@ export class Machine extends WalletState {
                 return this.#startCall(event.call, (isInterrupted) => purchase.advanceCall(isInterrupted));
             }
             case "resume":
-                for (const pending of this.listPending())
+                for (const pending of this.listPending()) {
+                    if (this.hasReplacedSigner(pending.record))
+                        this.storeFlag(pending, "isSuperseded", true);
                     startCallTask(this, event.call, pending, needsAmountCheck(pending));
+                }
                 return this.#resolveCoins(event.call);
             case "cancel":
                 if (!this.#requirePending(event.ids))

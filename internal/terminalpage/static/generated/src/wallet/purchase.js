@@ -2,7 +2,7 @@ import { failCall } from "./events.js";
 import { Preparation } from "./preparation.js";
 import { getStatus, isExpired, isSearchable } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, DEFAULT_LIFETIME_MILLIS, QUERY_TIMEOUT_MILLIS } from "./state.js";
-import { proveClosed, startBackgroundTask, startCallTask, startTask } from "./tasks.js";
+import { needsAmountCheck, proveClosed, startBackgroundTask, startCallTask, startTask } from "./tasks.js";
 export const MAX_PENDING_COUNT = 1 << 14;
 const MIN_FENCE_CALL_COUNT = 3;
 export class Purchase {
@@ -10,6 +10,7 @@ export class Purchase {
     start;
     #preparation;
     #replaceable;
+    #initialUnfundedCount;
     #submitted;
     #awaited;
     #isNew = false;
@@ -19,7 +20,7 @@ export class Purchase {
     constructor(m, start) {
         this.m = m;
         this.start = start;
-        this.#preparation = new Preparation(m, start);
+        [this.#preparation, this.#initialUnfundedCount] = [new Preparation(m, start), m.pipeline.unfundedFenceCount];
         const [sale, { pipeline }] = [m.sales.get(this.#preparation.saleKey), m];
         if (sale && (sale.record.state === "refused" || isExpired(m.nowMillis, sale.expiresAt)))
             this.#replaceable = sale;
@@ -67,12 +68,14 @@ export class Purchase {
             return failCall("outcomeUnknown", { record: sale.record });
         if (preparation.lacksCheckpoint)
             return failCall("distantLastEpoch", { record: sale.record });
+        if (isHandOver && this.#search === "unanswered")
+            return failCall("amountUnconfirmed", { record: sale.record });
         if (isHandOver) {
             m.storeRecord(sale, { handedOverAtMillis: m.nowMillis, isSuspended: false, isSuperseded: false });
             return { isDone: true, record: sale.record };
         }
         [this.#awaited, this.#submitted, this.#isRepeat] = ["outcome", sale, sale.callTaskCount > 0];
-        startCallTask(m, call, sale);
+        startCallTask(m, call, sale, this.#search === "unanswered");
         return {};
     }
     #advanceSearch() {
@@ -99,7 +102,7 @@ export class Purchase {
             return { isDone: true, record, isRepeat: true };
         const kind = record.state === "final" && !this.start.isHandOver && !record.isCancelledByPayer ? "submit" : "observe";
         [this.#awaited, this.#submitted, this.#isRepeat] = ["outcome", sale, kind !== "submit"];
-        startTask(this.m, sale, kind, { call: this.start.call });
+        startTask(this.m, sale, kind, { call: this.start.call, checksAmount: kind === "submit" && needsAmountCheck(sale) });
         return {};
     }
     #awaitOutcome(submitted, isInterrupted) {
@@ -166,6 +169,8 @@ export class Purchase {
             return m.findWait((open) => uncancelled.includes(open)) ?? failCall("submissionUnconfirmed", { uncancelled: uncancelled.map(({ record }) => record) });
         if (reservedCount >= MAX_PENDING_COUNT)
             return failCall("full");
+        if (reliesOnWallet && !isHandOver && pipeline.unfundedFenceCount > this.#initialUnfundedCount)
+            return failCall("unfunded");
         if (pipeline.state === "ready" && reliesOnWallet && !isHandOver && (reservedCount > 0 || pipeline.waitingCalls.size + 1 >= MIN_FENCE_CALL_COUNT))
             return this.#sendFence(sequence);
         if (pipeline.state !== "open" && reliesOnWallet && ((reservedCount > 0 && !isHandOver) || (hasUnexplainedSpend && m.hasTaskUpTo(counters.spentCount - 1))))
@@ -181,7 +186,7 @@ export class Purchase {
     }
     async #sendFence(sequence) {
         const [{ m }, { pipeline }] = [this, this.m];
-        const fields = { sequence: BigInt(sequence), payee: m.config.key.address, amount: 1n, reference: this.start.fenceReference, expiresAt: this.#defaultExpiry };
+        const fields = { sequence: BigInt(sequence), payee: m.config.key.address, amount: 1n, reference: this.start.fenceReference, expiresAt: Math.max(this.start.request.expiresAt ?? 0, this.#defaultExpiry) };
         try {
             pipeline.fence = await m.signPayment(fields, { isFiller: true });
         }

@@ -30,6 +30,7 @@ export function withdrawTrust(counters) {
     const spentCount = counters.spentCount - counters.trustedSpendCount;
     return {
         ...counters, ...(counters.trustedSpendCount > 0 && { assumedCount: Math.max(counters.assumedCount, counters.spentCount), spentCount, baseCount: spentCount }),
+        ...(counters.trustedCheckpointCount > 0 && counters.skippedAtMillis !== 0 && { skippedAtMillis: UNDATED_MILLIS }),
         provenCheckpoint: counters.provenCheckpoint - counters.trustedCheckpointCount, trustedSpendCount: 0, trustedCheckpointCount: 0,
     };
 }

@@ -36,7 +36,8 @@ export class WalletState {
     tasks = new Map();
     searches = new Map();
     account = { isReading: false, isProving: false, latestRead: NO_READ, readDueMillis: 0, currentProofCount: 0 };
-    pipeline = { state: "closed", fence: undefined, inFlight: new Set(), waitingCalls: new Set() };
+    pipeline = { state: "closed", fence: undefined, inFlight: new Set(), waitingCalls: new Set(), unfundedFenceCount: 0 };
+    lostSpentCount = 0;
     refusedFillerExpiry = 0;
     hasWriteFailed = false;
     lastTaskId = 0;
@@ -77,6 +78,8 @@ export class WalletState {
         if (this.config.trustsGateways) {
             counters.trustedSpendCount += counters.spentCount - this.#storedCounters.spentCount;
             counters.trustedCheckpointCount += counters.provenCheckpoint - this.#storedCounters.provenCheckpoint;
+            if (counters.skippedAtMillis !== this.#storedCounters.skippedAtMillis && counters.provenCheckpoint > 0)
+                counters.trustedCheckpointCount ||= 1;
         }
         this.#storedCounters = { ...counters };
         this.actions.writes.push({ counters: this.#storedCounters, record });

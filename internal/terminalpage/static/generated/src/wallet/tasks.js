@@ -72,7 +72,10 @@ export function proveSkippedTime(m) {
 export async function fillGaps(m) {
     while (!m.hasWriteFailed) {
         const { sequence, behindGap } = m.findFreeSequence();
-        const expiresAt = Math.max(0, ...behindGap.filter((open) => open.isPending && !open.record.isFiller && open.minSequence - sequence <= MAX_FILLER_COUNT).map((open) => open.expiresAt));
+        const isFillable = (open) => open.minSequence - sequence <= MAX_FILLER_COUNT || open.minSequence <= m.lostSpentCount;
+        const expiresAt = Math.max(0, ...behindGap.filter((open) => open.isPending && !open.record.isFiller && isFillable(open)).map((open) => open.expiresAt));
+        if (sequence < m.lostSpentCount && sequence - m.counters.spentCount >= MAX_FILLER_COUNT)
+            return;
         if (expiresAt <= m.refusedFillerExpiry || isExpired(m.nowMillis, expiresAt))
             return;
         const fields = { sequence: BigInt(sequence), payee: m.config.key.address, amount: 1n, reference: ZERO_REFERENCE, expiresAt };
@@ -119,6 +122,7 @@ export async function applyAccountProof(m, { nextSequence, checkpoint, isCurrent
     }
     if (checkpoint > 0 && checkpoint >= Math.max(counters.highestEpoch, counters.provenCheckpoint)) {
         if (nextSequence < counters.spentCount && !hasLaterPayments && !m.config.trustsGateways) {
+            [m.lostSpentCount, counters.explainedCount] = [Math.max(m.lostSpentCount, counters.spentCount), 0];
             [counters.spentCount, counters.baseCount, m.pipeline.state] = [nextSequence, nextSequence, "closed"];
             await fillGaps(m);
         }
@@ -171,11 +175,13 @@ function recordPipelineSpend(m, spender) {
     else if (pipeline.state === "fencing" && pipeline.fence.record.state === "final" && !m.hasTaskUpTo(pipeline.fence.minSequence))
         pipeline.state = "open";
 }
-async function recordOutcome(m, entry, { status, isVerified, epoch, reason, paidAtMillis }) {
+async function recordOutcome(m, entry, { status, isVerified, epoch, reason, paidAtMillis, isUnfunded }) {
     const wasPending = entry.isPending;
     if (entry.record.isVerified || (getStatus(entry.record) === status && !isVerified))
         return;
     m.counters.highestEpoch = Math.max(m.counters.highestEpoch, epoch);
+    if (isUnfunded && entry === m.pipeline.fence)
+        m.pipeline.unfundedFenceCount++;
     if (wasPending && status === "final") {
         m.countOwnSpend(entry.minSequence);
         if (!entry.isRanged && !entry.isHandedOver)
@@ -183,10 +189,10 @@ async function recordOutcome(m, entry, { status, isVerified, epoch, reason, paid
     }
     m.storeRecord(entry, { state: status, isVerified, isPremature: false, epoch, reason, paidAtMillis, isVoidUnknown: wasPending && status === "refused" });
     if (entry.record.isVoidUnknown)
-        startBackgroundTask(m, entry, "observeVoid");
-    else if (status === "final")
+        return startBackgroundTask(m, entry, "observeVoid");
+    if (status === "final")
         recordPipelineSpend(m, entry);
-    else
+    if (status !== "final" || (m.counters.spentCount < m.lostSpentCount && entry.record.isFiller))
         await fillGaps(m);
 }
 async function recordVoidOutcome(m, entry, isFinal) {

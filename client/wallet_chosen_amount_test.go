@@ -1,0 +1,64 @@
+package client
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/payment"
+)
+
+// KB1830. The searches fail for the first 2.5 s of the call.
+func TestPendingAmountIsResubmittedOnlyAfterAnAnsweredSearch(t *testing.T) {
+	for name, makeCall := range map[string]func(*testing.T, *Wallet, payment.Request){
+		"Send": func(t *testing.T, wallet *Wallet, request payment.Request) {
+			_, _, _ = wallet.Send(t.Context(), request)
+		},
+		"Resume": func(t *testing.T, wallet *Wallet, _ payment.Request) { requireValue(wallet.Resume(t.Context())) },
+		"next purchase": func(t *testing.T, wallet *Wallet, _ payment.Request) {
+			requirePaid(t, wallet, payment.Request{Payee: wallet.GetAddress(), Amount: 1}, false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+				wallet, request := f.openUsedWallet(t, f.serveQueriesOnly(serveBadGateway)), newTipRequest(400)
+				requireSend(t, wallet, request, "unknown", 1)
+				requirePaid(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), withAmount(request, 350), false)
+				time.Sleep(5 * time.Second)
+				recoveryTime := time.Now().Add(2500 * time.Millisecond)
+				wallet = f.reopenWallet(t, wallet, routeRequests("/sales/", func(writer http.ResponseWriter, request *http.Request) {
+					if time.Now().Before(recoveryTime) {
+						serveBadGateway(writer, request)
+					} else {
+						f.serveHonestly(writer, request)
+					}
+				}, f.serveHonestly))
+				makeCall(t, wallet, request)
+				time.Sleep(10 * time.Second)
+				f.requireDebit(t, 351)
+				require.Empty(t, wallet.ListPending())
+			})
+		})
+	}
+}
+
+// The only gateway claims a payment that it cannot prove, which is no answer to the search.
+func TestUnprovenPaymentOfTheOnlyGatewayChangesNoChosenAmount(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		forged := requireValue(f.openWallet(t, getWalletPath(t), f.serveHonestly).Sign(t.Context(), newTipRequest(9000)))
+		claim := payment.SalePayment{Payer: forged.Payer, Amount: forged.Amount, ExpiresAt: payment.FormatTime(forged.ExpiresAt), Epoch: fakeEpoch, RangedFields: forged.GetRangedFields()}
+		request := newTipRequest(400)
+		request.ExpiresAt, request.LastEpoch = forged.ExpiresAt, forged.LastEpoch
+		wallet := f.openWallet(t, getWalletPath(t), routeRequests("/sales/", func(writer http.ResponseWriter, _ *http.Request) {
+			writeJSON(writer, http.StatusOK, payment.SaleResponse{Payments: []payment.SalePayment{claim}})
+		}, f.serveHonestly))
+		_, _, err := wallet.Send(t.Context(), request)
+		requireErrorText(t, err, CodeConfirmationRequired)
+		f.requireDebit(t, 0)
+		wallet.config.ConfirmUnpaid = confirmAnyRequest
+		requirePaid(t, wallet, request, false)
+		f.requireDebit(t, 400)
+	})
+}
