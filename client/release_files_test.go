@@ -122,3 +122,19 @@ func TestReleasedReaderLogAndJournalKeepTheirFares(t *testing.T) {
 		require.Equal(t, "393a7366194118aa67a568d410b46e7749b4c65bd9704b8513d7a16d64c27c48", captures[0].PaymentID.String())
 	})
 }
+
+// On another devnet, 2,050 payments without a reference have moved sales 1 and 2 to the index. Sale 3 follows them.
+func TestReleasedWalletIndexOfVersion4KeepsItsSales(t *testing.T) {
+	runWithReleaseFiles(t, func(t *testing.T, f *releaseFiles) {
+		time.Sleep(time.Hour)
+		f.Network = requireValue(LoadNetwork(f.getPath("indexed/genesis.json")))
+		for range 2 {
+			wallet := requireValue(OpenWallet(WalletConfig{Client: f.newClient(t, serveBadGateway), Key: f.customerKey, Path: f.getPath("indexed/indexed.wallet")}))
+			for reference, sequence := range map[byte]uint64{1: 0, 2: 1, 3: 2052} {
+				requireSend(t, wallet, payment.Request{Payee: f.shopKey.GetAddress(), Amount: 350, Reference: payment.Reference{reference}}, "final", sequence)
+			}
+			require.NoError(t, wallet.rewriteLog())
+			require.NoError(t, wallet.Close())
+		}
+	})
+}

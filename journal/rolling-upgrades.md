@@ -35,5 +35,5 @@ All 10 members must agree on every checkpoint, before and after the restore. The
 **The p99** counts from the time at which each payment was due, so a stall also counts for the payments behind it. Only `.ci/run upgrade` asserts it, in a stage without other checks.
 In the first complete run, on three cores that also compiled, the 2,806 payments had a p99 of 0.61 to 0.66 s for each SDK, and the slowest took 1.6 s. The test took 198 s with its builds, and found no bug.
 
-**Run once, and not kept.** These passed on 5 or 6 validators: the new commands against released validators; SIGKILL of all at the activation, with a council's notice across it; erased disks of both builds, a rollback to the release and a released newcomer's key replacement while both builds voted; and an upgrade and a restore with an image of the release.
+**Run once, and not kept.** These passed on 5 or 6 validators: the new commands against released validators; SIGKILL of all at the activation, with a council's notice across it; erased disks of both builds, a rollback to the release and a released newcomer's key replacement while both builds voted; and an upgrade, a state sync of each build and a restore with an image of the release.
 After the activation, the released `validator list` fails on a governance state of version 2. Until the activation, two first recovery keys both report success ([KB1301](bugs/kb1301-two-first-recovery-keys.md)).
