@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/finality"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/wire"
 )
 
 // recordFinalTimes returns the time that each validator gives spend, once it is final there by rounds.
@@ -127,4 +129,22 @@ func TestPaymentThatBecameFinalBeforeVotingResumedIsNotDatedLater(t *testing.T) 
 			require.False(t, times[4].After(times[0].Add(maxRefreshAge)), "%v after validator 0", times[4].Sub(times[0]))
 		})
 	}
+}
+
+// Validator 4 receives only statuses for 1 s, so it detects no silence, and gets the batch afterwards.
+func TestPaymentOfALateBatchIsNotDatedByItsArrival(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1826", "after validator 0") {
+		return
+	}
+	runWithEachPhase(t, func(n *testNetwork, spend *lane.Payment, times map[int]time.Time) {
+		n.isLost = func(next delivery) bool {
+			return next.to == 4 && next.from != next.to && wire.Kind(next.payload[0]) != wire.KindStatus
+		}
+		n.submitPayment(0, spend)
+		n.waitUntil("a final payment", func() bool { return !times[0].IsZero() })
+		n.runFor(time.Second)
+		n.isLost = nil
+		n.runFor(3 * time.Second)
+		require.False(t, times[4].After(times[0].Add(600*time.Millisecond)), "%v after validator 0", times[4].Sub(times[0]))
+	})
 }

@@ -4,7 +4,7 @@
 
 **Cause.** A gateway dated a payment by its own decision, took every outcome after its admission for new, and said nothing if it had no time.
 
-**Invariant.** A gateway dates a payment no later than others can have decided it, to within 0.6 s. Without any time, it states `repeat`.
+**Invariant.** A gateway dates a payment no later than others can have decided it, to within 0.6 s. Without any time, it states `repeat`. Heavy loss still breaks that ([KB1826](kb1826-loss-omits-repeat.md)).
 
 | Case | Time |
 |---|---|
