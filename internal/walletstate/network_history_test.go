@@ -136,6 +136,30 @@ func TestFileAsksAfterAnotherHasRespentAllItsLostCoins(t *testing.T) {
 	require.Equal(t, FailureUnconfirmed, newModel(t, modelCase{2, false}, 0, nil).repeatRequestAfterRestore(4).Failure, "the request is paid again")
 }
 
+// The fillers let a payment from before the restore pass the coin on which the second file has paid its request.
+func TestPendingPaymentIsNotPaidAgainAfterARestore(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1833", "is paid twice") {
+		return
+	}
+	m := newModel(t, modelCase{2, false}, 0, nil)
+	first, second := m.devices[0], m.devices[1]
+	for range 4 {
+		m.sendRequest(first, m.newRequest(2, false))
+	}
+	request := m.newRequest(2, false)
+	request.ExpiresAt = uint64(m.now.Add(day).Unix())
+	m.startPurchase(first, StartPurchase{Request: request})
+	m.spends, m.hasLostSpends, m.now = nil, true, m.now.Add(time.Minute)
+	m.sendRequest(second, request)
+	m.now = m.now.Add(6 * time.Second)
+	m.openFile(first, false)
+	m.startPurchase(first, StartPurchase{Request: request})
+	m.applyEvent(first, GapClaimed{first.tasks[0].ID})
+	m.runUntilIdle(first)
+	m.sendRequest(first, request)
+	m.checkLedger()
+}
+
 // KB1837
 func TestRangedPaymentIsFinalAfterManyLostSpends(t *testing.T) {
 	newModel(t, modelCase{1, false}, 0, nil).runRestoreWithWideGap()

@@ -10,4 +10,4 @@
 
 **Limit.** If other files spend exactly as many coins as were lost, the account shows no difference. A payment that was pending at the restore is not checked again either.
 
-**Tests.** `TestFileAsksAfterARestoreHasLostItsSpends` (in the traces). `TestFileAsksAfterAnotherHasRespentAllItsLostCoins` is expected to fail.
+**Tests.** `TestFileAsksAfterARestoreHasLostItsSpends` (in the traces). `TestFileAsksAfterAnotherHasRespentAllItsLostCoins` and `TestPendingPaymentIsNotPaidAgainAfterARestore` are expected to fail.
