@@ -78,6 +78,8 @@ type Batcher struct {
 	reserveCredit int
 	// packed is indexed by the parity of the epoch.
 	packed [2]packedEntries
+	// voidCoins holds the coins of the voids that VoidBatcher is verifying. The ranged payments of a busy payer would otherwise always take them first.
+	voidCoins map[payment.Coin]bool
 	// The job of PackPayments owns selected and items while isVerifying is set.
 	selected []*queuedPayment
 	// selectedCoins holds indexes into selected, so only selectPayment and takeSelected change either.
@@ -279,7 +281,7 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 			b.releasePayment(next)
 		case next.Sequence >= chain.NextSequence && b.isSuperseded(target, &next.Payment): // Its gateway forwards it to the sequencer.
 			b.releasePayment(next)
-		case b.isCoinSelected(&next.Payment) || !b.needsEntry(target, &next.Payment, next.isLeftOut):
+		case b.isCoinSelected(&next.Payment) || next.IsRanged() && b.voidCoins[next.GetCoin()] || !b.needsEntry(target, &next.Payment, next.isLeftOut):
 			if next.IsRanged() && next.Sequence >= chain.NextSequence { // It takes the following coin once this one is decided.
 				b.blocked = append(b.blocked, next)
 			} else {

@@ -140,7 +140,10 @@ func (b *VoidBatcher) PackVoids(target Target, seal func(now time.Time, voids []
 	if len(selected) == 0 {
 		return
 	}
-	b.isVerifying = true
+	b.isVerifying, b.payments.voidCoins = true, map[payment.Coin]bool{}
+	for _, queued := range selected {
+		b.payments.voidCoins[queued.entry.GetCoin()] = true
+	}
 	b.config.Actions.StartJob(protocol.JobPacking, func() protocol.Completion {
 		var forgers []protocol.ValidatorIndex
 		for _, queued := range selected {
@@ -152,7 +155,7 @@ func (b *VoidBatcher) PackVoids(target Target, seal func(now time.Time, voids []
 			b.payments.screener.addSuspects(now, forgers)
 			isOfForger := func(queued *queuedVoid) bool { return slices.Contains(forgers, queued.gateway) }
 			b.queue, selected = slices.DeleteFunc(b.queue, isOfForger), slices.DeleteFunc(selected, isOfForger)
-			b.isVerifying = false
+			b.isVerifying, b.payments.voidCoins = false, nil
 			var voids []payment.Void
 			for _, queued := range selected {
 				queued.isWitnessChecked = false

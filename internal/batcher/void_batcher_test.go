@@ -54,6 +54,21 @@ func TestVoidBatcherSkipsACoinThatThePaymentBatcherIsVerifying(t *testing.T) {
 	require.Equal(t, 1, entryCount)
 }
 
+// KB1428
+func TestRangedPaymentLeavesTheCoinOfAVoidThatIsBeingVerified(t *testing.T) {
+	f := newFixture(t)
+	payments, next := f.batcher, f.CreatePayment(1, validatortest.SetRanged, validatortest.SetAmount(2))
+	voids, void := NewVoidBatcher(payments, nil), f.SignPayerVoid(1, f.CreatePayment(1, validatortest.SetRanged))
+	target, voidCount := Target{Epoch: 2, Rules: lane.Rules{MaxBatchPayments: 100, MaxBatchRecords: 100}}, 0
+	voids.HandleForward(f.Now, 1, EncodeVoidForward(&void))
+	payments.HandleForward(f.Now, 1, EncodeForward(&next.Signed))
+	voids.PackVoids(target, func(_ time.Time, selected []payment.Void) { voidCount += len(selected) })
+	payments.PackPayments(f.Now, target, 1, func(_ time.Time, selected []lane.Payment) { require.Empty(t, selected) })
+	f.RunJobs()
+	require.Equal(t, 1, voidCount)
+	require.Len(t, payments.queue, 1, "the payment waits for the next coin")
+}
+
 // A witness costs up to 64 lookups and a hash, and a void that is not selected has no signature check.
 func TestVoidBatcherComputesOneWitnessForAVoidThatWaits(t *testing.T) {
 	for _, canWitness := range []bool{false, true} {

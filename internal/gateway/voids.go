@@ -29,6 +29,8 @@ type trackedVoid struct {
 	forwardedAt time.Time
 	enteredAt   time.Time // when its live entry was first seen or last retried, or zero
 	triedLanes  uint64    // bit set
+	// forwardCount counts the forwards since triedLanes last grew.
+	forwardCount int
 	// gapLength is the number of earlier coins without an entry at the latest forward behind a gap.
 	gapLength uint64
 }
@@ -114,9 +116,20 @@ func (g *Gateway) followVoid(now time.Time, void *trackedVoid) {
 		void.triedLanes = 0
 	}
 	laneIndex := g.chooseLane(now, &void.entry, void.triedLanes)
-	void.triedLanes |= 1 << laneIndex
+	if void.forwardCount++; void.forwardCount >= g.countVoidForwards(void) {
+		void.triedLanes, void.forwardCount = void.triedLanes|1<<laneIndex, 0
+	}
 	g.editPayer(&void.entry, func(payer *pendingPayer) { payer.voidLane, payer.voidForwardedAt = laneIndex, now })
 	g.config.Actions.Send(batcher.EncodeVoidForward(void.Void), g.router.lanes[laneIndex].batcher)
+}
+
+// countVoidForwards returns how many forwards of a void one lane gets. A sequencer gets the time that it has for a payment, and
+// one more forward for the pacing of its voids. Another lane would give the void a coin that the sequencer gives to a payment.
+func (g *Gateway) countVoidForwards(void *trackedVoid) int {
+	if g.chains.FindSequencer(&void.entry) == payerchain.NoLane {
+		return 1
+	}
+	return 2 + int(sequencerTimeouts*g.router.getTimeout()/voidForwardInterval)
 }
 
 // followVoidGap forwards a void behind a short gap once for each length of that gap, so that one that never closes costs nothing.

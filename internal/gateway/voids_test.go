@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/validatortest"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -44,6 +47,19 @@ func TestCancelledPaymentIsNoLongerForwarded(t *testing.T) {
 	f.runFor(time.Second)
 	paymentCount, voidCount = f.takeForwardCounts()
 	require.Equal(t, []int{0, 5}, []int{paymentCount, voidCount})
+}
+
+// KB1428
+func TestRangedVoidStaysWithTheSequencerUntilItsTimeout(t *testing.T) {
+	const sequencer = 1
+	f := newFixture(t)
+	f.AddEntry(sequencer, f.CreatePayment(1, validatortest.SetRanged), snow.Voted)
+	f.submitVoid(f.SignPayerVoid(1, f.CreatePayment(1, validatortest.SetRanged, validatortest.SetAmount(2))))
+	f.runFor(sequencerTimeouts * f.router.getTimeout())
+	batcherIndex := f.router.lanes[sequencer].batcher
+	require.Equal(t, []protocol.ValidatorIndex{batcherIndex}, slices.Compact(f.TakeRecipients(wire.KindForward)))
+	f.runFor(3 * voidForwardInterval)
+	require.Contains(t, f.TakeRecipients(wire.KindForward), f.router.lanes[sequencer+1].batcher)
 }
 
 func TestAdmittedPaymentIsDeclinedOnceItsFundsAreSpent(t *testing.T) {
