@@ -77,6 +77,19 @@ func TestFullWindowsLimitTheAdmissionBehindAnyNumberOfEntries(t *testing.T) {
 	}
 }
 
+func TestFullLanesHalveTheShareOfLowPriorities(t *testing.T) {
+	for _, areWindowsFull := range []bool{false, true} {
+		f := newFixture(t)
+		backlog := f.submitBacklog(minOverdueCount)
+		f.SetWindowsFull(areWindowsFull)
+		f.runFor(validatortest.TickInterval)
+		f.controller.Limit = 2 * float64(len(backlog))
+		f.Submit(f.Now, Submission{Payment: f.CreatePayment(validatortest.WalletCount - 2), Deadline: f.Now.Add(time.Minute), IsLowPriority: true})
+		require.Equal(t, areWindowsFull, len(f.replies) == 1 && f.replies[0].Decline == DeclineOverloaded)
+		require.False(t, f.isNewPaymentDeclined())
+	}
+}
+
 func TestSlowEntriesBelowThePeakLoadCauseNoDecline(t *testing.T) {
 	f := newFixture(t)
 	f.submitBacklog(2 * minOverdueCount)

@@ -72,6 +72,8 @@ func (g *Gateway) shedSubmission(submission *Submission) bool {
 		share = 0
 	} else if !submission.IsLowPriority {
 		return false
+	} else if g.congestion.wereLanesFull(g.tickedAt) { // Entries then come in bursts, and the backlog of the terminals would fill the limit between two.
+		share /= 2
 	}
 	if g.controller.checkLimit(payerchain.PriorityBlocked, share) == OverloadNone || g.byID[candidate.ID] != nil || g.isInHistory(&candidate) ||
 		len(g.payers[candidate.Payer].blocked) > 0 { // Those can be waiting for it.

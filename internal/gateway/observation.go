@@ -20,13 +20,14 @@ func (g *Gateway) observePayment(now time.Time, submission *Submission) {
 		g.sendSpendProof(tracked, submission)
 	}
 	g.addRequest(now, tracked, submission)
-	if tracked.hasOutcome() { // A late wait does not wait for a tick as well.
+	// A late wait does not wait for a tick as well, except in an overload. Most waits are late then, and a tick's requests share their datagrams.
+	if tracked.hasOutcome() && !g.controller.IsOverloaded {
 		g.requestAttestations(now, tracked)
 		g.config.Certifier.SendRequests()
 		if tracked.ticket != nil && tracked.ticket.IsComplete() {
 			g.answerRequests(now, tracked)
 		}
-	} else {
+	} else if !tracked.hasOutcome() {
 		g.recordNewEntry(observed)
 	}
 }

@@ -50,6 +50,18 @@ func TestLateObservationAsksWithoutATick(t *testing.T) {
 	f.expectAttestedReply(observed)
 }
 
+func TestLateObservationWaitsForATickInAnOverload(t *testing.T) {
+	f := newFixture(t)
+	observed := f.CreatePayment(1)
+	f.DecidePayment(0, observed)
+	f.controller.IsOverloaded = true
+	f.observeUnsigned(observed, time.Second)
+	require.Empty(t, f.TakeRecipients(wire.KindAttestationRequest))
+	f.runFor(validatortest.TickInterval)
+	require.Equal(t, firstAttestors, f.TakeRecipients(wire.KindAttestationRequest))
+	f.expectAttestedReply(observed)
+}
+
 func TestObservedPaymentIsNeverForwarded(t *testing.T) {
 	f := newFixture(t)
 	observed := f.CreatePayment(1)
