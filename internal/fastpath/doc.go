@@ -50,7 +50,7 @@
 //
 // A batcher packs no payment while its lane has more unsettled entries than were settled of it in the last 3 s (window.go).
 // While a tenth of the sample states saturated processors, and outside the condition RoundsFailing, that duration is the time of a
-// decision plus 800 ms. The lanes together can always have 1,024 entries in the rounds. A lane has no limit while its oldest entry is
+// decision plus 800 ms. The lanes together can always have 2,048 entries in the rounds. A lane has no limit while its oldest entry is
 // younger than half of the duration, unless most windows were full in the last 3 s.
 //
 // # The end of an epoch

@@ -18,7 +18,7 @@ const (
 	// maxWindowDuration applies to any other cause of late decisions. It covers an entry that waits for two checkpoints.
 	maxWindowDuration = 3 * time.Second
 	// minWindowEntryCount is the least window of all lanes together.
-	minWindowEntryCount = 1024
+	minWindowEntryCount = 2048
 	// Receivers accept floodFactor times the least window or the entries of the median lane, and at least floodBatchCount full batches.
 	floodFactor, floodBatchCount = 3, 12
 )
