@@ -30,6 +30,10 @@ type traceLedger struct {
 	outcomes  map[payment.ID]payment.Status
 }
 
+func (f *fakeNetwork) newTraceLedger() *traceLedger {
+	return &traceLedger{network: f.GetID(), changes: map[payment.Address]int64{}, sequences: map[payment.Address]uint64{}, outcomes: map[payment.ID]payment.Status{}}
+}
+
 // applyPayment returns a payment.Response or a payment.BatchProblem.
 func (l *traceLedger) applyPayment(signed *payment.Signed, isVoid bool) any {
 	l.mutex.Lock()
@@ -81,7 +85,7 @@ func (l *traceLedger) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 
 // submitToLedger applies the external payments after 30 s.
 func (f *fakeNetwork) submitToLedger(t *testing.T, entries []BatchEntry, external ...*payment.Signed) []BatchResult {
-	ledger := &traceLedger{network: f.GetID(), changes: map[payment.Address]int64{}, sequences: map[payment.Address]uint64{}, outcomes: map[payment.ID]payment.Status{}}
+	ledger := f.newTraceLedger()
 	c := f.newClient(t, ledger.ServeHTTP)
 	c.config.TrustGateways = true
 	for _, signed := range external {

@@ -23,7 +23,9 @@ func TestWalletPaysAfterARestoreFromAnOldBackup(t *testing.T) {
 		// The model derives the epoch from m.now, so the offset keeps the clock of the device monotonic.
 		m.spends, m.hasLostSpends, m.now, m.clockOffset = m.spends[:1], true, m.now.Add(time.Minute-backupAge), backupAge
 		m.openFile(device, false)
-		return m.sendRequest(device, m.newRequest(2, false)).Record.State
+		m.startPurchase(device, StartPurchase{Request: m.newRequest(2, false), IsConfirmedUnpaid: true})
+		m.runUntilIdle(device)
+		return device.lastReply.Record.State
 	}
 	require.Equal(t, StateFinal, purchaseAfterRestore(0), "control with a current archive")
 	require.Equal(t, StateFinal, purchaseAfterRestore(time.Hour), "state of the purchase after a restore from a backup of an hour ago")
