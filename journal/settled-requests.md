@@ -70,3 +70,8 @@ The earlier command still submits and verifies payments, but cannot decode the h
 - An ID used to imply a coin. The witness of a void, the eligibility check of R15 and the reading of applied payments all relied on that.
 - The [review](review-ranged-payments.md) found three more. The history took the checkpoint of a downloaded image, which has no rows, for an empty one (KB400). That entry now has a flag, and a request that the set holds as paid is never refused.
   The upgrade made a batch valid that a locked proposal accused (KB401), so a lock now stands for the checks of its proposal. Replays of settled requests made accounts uncertain (KB402).
+
+## Open
+
+- **KB491.** With fewer free records than an epoch has batches, no batch can hold a ranged payment. `TestRangedPaymentIsPackedNearTheLimitOfTheSettledSet` is expected to fail.
+- **KB492.** Once the set has dropped an epoch's records, only a complete history shows that a request is unpaid. `TestOldUnpaidPurchaseIsRefusedWithAnIncompleteHistory` is expected to fail.

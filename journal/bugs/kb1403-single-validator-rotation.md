@@ -9,4 +9,4 @@ A retired validator says "no seat", and that it can stop, only once its successo
 
 **Cost.** A stalled validator sends up to 24 more progress requests a second. A validator that was removed two changes ago, and a candidate that the requester's ledger does not have yet, are not asked.
 
-**Tests.** `TestSingleValidatorReplacesItsKey`, `TestMembersCatchUpFromARetiredValidator`, `TestImageComesFromARetiredValidator`.
+**Tests.** `TestSingleValidatorReplacesItsKey`, `TestMembersCatchUpFromARetiredValidator`, `TestImageComesFromARetiredValidator`. `TestMembersCatchUpFromTheOnlyDiskOfACandidate` is expected to fail.

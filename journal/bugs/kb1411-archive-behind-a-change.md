@@ -10,4 +10,4 @@ A key that only the archive's changes name takes its peer ID from them without i
 **Cost.** The lost checkpoints include the change, so terminals that have followed it need a new network state unless the same one was already scheduled.
 A data directory keeps such a change, as evidence of later checkpoints, until its operator deletes the file.
 
-**Tests.** `TestArchiveSuppliesOnlyTheChangesWhoseBoundaryItHolds`, `TestObserverServesTheCheckpointsBeforeAnUnreachableBoundary`.
+**Tests.** `TestArchiveSuppliesOnlyTheChangesWhoseBoundaryItHolds`, `TestObserverServesTheCheckpointsBeforeAnUnreachableBoundary`. `TestVouchResumesANetworkThatKnowsALostChange` is expected to fail.

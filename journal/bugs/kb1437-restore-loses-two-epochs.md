@@ -6,4 +6,4 @@
 
 **Left to try.** Nothing, short of storing each payment in an archive before it is reported as final.
 
-**Test.** None.
+**Test.** `TestRestoreKeepsAFinalPaymentWithoutACheckpoint` is expected to fail.

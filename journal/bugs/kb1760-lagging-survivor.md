@@ -8,4 +8,4 @@
 
 **Rejected.** The survivor could catch up as a follower after a restart, but its disk would then be unconfirmed, and the quorum would lack one more validator. So it still lags until the vouch.
 
-**Tests.** `TestVouchResumesANetworkWhoseSurvivorLags`, `TestVoterWithoutAReservationSaysThatARecoveryNeedNotWait`.
+**Tests.** `TestVouchResumesANetworkWhoseSurvivorLags`, `TestVoterWithoutAReservationSaysThatARecoveryNeedNotWait`. `TestLaggingSurvivorCatchesUpBeforeAVouch` is expected to fail.

@@ -13,4 +13,4 @@ It then fills the gap below any pending payment ([KB1837](kb1837-many-lost-spend
 
 **Limit.** After a restore from an older backup, the wallet recovers only once the network has passed the last epoch that the file knows. The file still shows a lost payment as final.
 
-**Tests.** `TestFirstPurchaseAfterARestoreOfTheNetworkIsFinal`, and `TestWalletPaysAfterTheNetworkHasLostItsSpends`, whose traces the TypeScript wallet replays.
+**Tests.** `TestFirstPurchaseAfterARestoreOfTheNetworkIsFinal`, and `TestWalletPaysAfterTheNetworkHasLostItsSpends`, whose traces the TypeScript wallet replays. `TestWalletPaysAfterARestoreFromAnOldBackup` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Rejected.** An automatic reset. The validator cannot tell a lost chain from one that it is cut off from, in which its registered votes still bind it.
 
-**Test.** `TestRegisterOfALostChainIsNamed`.
+**Test.** `TestRegisterOfALostChainIsNamed`. `TestValidatorWithTheRegisterOfALostChainVotesAfterARestore` is expected to fail.
