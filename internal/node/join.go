@@ -186,10 +186,13 @@ func (n *node) fetchHints(ctx context.Context) {
 // Operators can edit the genesis file when every host has moved, and no peer can list a verified address.
 func (n *node) chooseHints(validators []membership.Validator) map[[32]byte]string {
 	listed, inGenesis, hints := map[[32]byte]string{}, map[[32]byte]string{}, map[[32]byte]string{}
-	for _, peer := range n.peers.hints.Load().Peers {
-		listed[peer.PublicKey] = peer.Address
+	list, isOutage := n.peers.hints.Load(), n.peers.needsAlternates.Load()
+	if isOutage || list.Checkpoint >= n.peers.applied.Load().checkpoint { // An earlier list can name the old host of a moved validator.
+		for _, peer := range list.Peers {
+			listed[peer.PublicKey] = peer.Address
+		}
 	}
-	if n.peers.needsAlternates.Load() {
+	if isOutage {
 		for _, validator := range n.Genesis.Validators {
 			inGenesis[validator.PublicKey] = validator.Address
 		}

@@ -43,3 +43,15 @@ func TestHintsReplaceNoCertifiedAddress(t *testing.T) {
 	require.Equal(t, "listed:1", hints[listedKey])
 	require.Equal(t, "edited:1", hints[movedKey])
 }
+
+// KB1810. The list that a validator has loaded at its start names the old host after a later "set-address".
+func TestListBeforeTheCertifiedAddressesIsAHintOnlyDuringAnOutage(t *testing.T) {
+	network := trusttest.NewNetwork(5, 0).Genesis
+	validator := &node{Identity: &Identity{Genesis: network, Membership: membership.NewHistory(network)}}
+	validator.peers.applied.Store(&ledgerPeers{checkpoint: 8})
+	peers, _ := validator.listCertifiedPeers()
+	validator.peers.hints.Store(&api.PeerList{Checkpoint: 7, Peers: []api.Peer{{PeerID: 1, PublicKey: peers[1].PublicKey, Address: "old:1"}}})
+	require.Empty(t, validator.chooseHints(peers))
+	validator.peers.needsAlternates.Store(true)
+	require.Equal(t, "old:1", validator.chooseHints(peers)[peers[1].PublicKey])
+}
