@@ -16,6 +16,8 @@ type batchPayment struct {
 	payer, payee *batchAccount
 	// isAlone means that it has a submission of its own, and isSettled that it has its result.
 	isInGroup, isAlone, isSettled bool
+	// isOrderStrict means that it was in a cycle of waits, so that it now waits only for the credits that precede it.
+	isOrderStrict bool
 }
 
 // batchAccount holds what a batch does with one account.
@@ -27,8 +29,6 @@ type batchAccount struct {
 	held    []*batchPayment
 	// hasGap means that a debit has waited for an earlier sequence number until its timeout.
 	hasGap bool
-	// isOrderStrict means that it was in a cycle of waits, so that its debits now wait only for the credits that precede them.
-	isOrderStrict bool
 }
 
 // batchSchedule decides when each payment of a batch is sent. clients/typescript/src/batch_schedule.ts does the same. It keeps two rules:
@@ -105,7 +105,7 @@ func (p *batchPayment) holdIfBlocked() bool {
 
 func (s *batchSchedule) awaitsCredit(debit *batchPayment) bool {
 	credit := findUnsettled(&debit.payer.credits)
-	return credit != nil && (credit.order < debit.order || !debit.payer.isOrderStrict)
+	return credit != nil && (credit.order < debit.order || !debit.isOrderStrict)
 }
 
 // separatePayment takes a payment out of its group. It sets isAlone unless it holds the payment.
@@ -143,29 +143,43 @@ func (s *batchSchedule) settlePayment(settled *batchPayment, hasGap bool) {
 	s.releaseIfFunded(settled.payee)
 }
 
-// breakCycles ends the waits for later credits in each cycle of waiting accounts. The caller has nothing left to send, and no open group.
+// breakCycles ends the waits for later credits in each cycle of waiting accounts that no running submission can fund.
+// The caller has nothing left to send, and no open group.
 func (s *batchSchedule) breakCycles() {
 	visited := map[*batchAccount]bool{}
 	for account := range s.waiting {
 		var path []*batchAccount
-		for ; s.waiting[account] && !visited[account]; account = account.findAwaitedPayer() {
+		for ; s.waiting[account] && !visited[account] && findUnsettled(&account.credits) != nil; account = findUnsettled(&account.credits).payer {
 			visited[account], path = true, append(path, account)
 		}
-		if start := slices.Index(path, account); start >= 0 {
+		if start := slices.Index(path, account); start >= 0 && !account.awaitsSubmission() {
 			for _, member := range path[start:] {
-				member.isOrderStrict = true
+				member.blocker.isOrderStrict = true
 				s.releaseIfFunded(member)
 			}
 		}
 	}
 }
 
-// findAwaitedPayer returns the payer of the first unsettled credit, or nil if that has a submission of its own or is held behind one.
-func (a *batchAccount) findAwaitedPayer() *batchAccount {
-	if credit := findUnsettled(&a.credits); credit != nil && !credit.isAlone && credit.payer.blocker != nil && !credit.payer.blocker.isAlone {
-		return credit.payer
+// awaitsSubmission reports whether an unsettled credit depends, through any accounts, on a payment with a submission of its own.
+func (a *batchAccount) awaitsSubmission() bool {
+	reached := map[*batchAccount]bool{a: true}
+	for stack := []*batchAccount{a}; len(stack) > 0; {
+		account := stack[len(stack)-1]
+		if stack = stack[:len(stack)-1]; account.blocker == nil || account.blocker.isAlone {
+			return true
+		}
+		for _, credit := range account.credits {
+			if credit.isSettled {
+				continue
+			} else if credit.isAlone {
+				return true
+			} else if !reached[credit.payer] {
+				reached[credit.payer], stack = true, append(stack, credit.payer)
+			}
+		}
 	}
-	return nil
+	return false
 }
 
 func (s *batchSchedule) releaseIfFunded(account *batchAccount) {

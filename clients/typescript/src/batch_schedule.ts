@@ -10,6 +10,8 @@ export interface ScheduledPayment {
   isAlone?: boolean;
   /** It has its result. */
   isSettled?: boolean;
+  /** It was in a cycle of waits, so it now waits only for the credits that precede it. */
+  isOrderStrict?: boolean;
 }
 
 /** What a batch does with one account. */
@@ -22,8 +24,6 @@ interface Account<T> {
   held: T[];
   /** A debit has waited for an earlier sequence number until its timeout. */
   hasGap?: boolean;
-  /** It was in a cycle of waits, so its debits now wait only for the credits that precede them. */
-  isOrderStrict?: boolean;
 }
 
 function findUnsettled<T extends ScheduledPayment>(payments: T[]): T | undefined {
@@ -102,29 +102,33 @@ export class BatchSchedule<T extends ScheduledPayment> {
     this.#releaseIfFunded(this.#getAccount(settled.signed.payee));
   }
 
-  /** Ends the waits for later credits in each cycle of waiting accounts. The caller has nothing left to send, and no open group. */
+  /** Ends the waits for later credits in each cycle of waiting accounts that no running submission can fund. The caller has nothing left to send, and no open group. */
   breakCycles(): void {
     const visited = new Set<Account<T>>();
     for (const first of this.#waiting) {
       const path: Account<T>[] = [];
-      let account: Account<T> | undefined = first;
-      for (; account && this.#waiting.has(account) && !visited.has(account); account = this.#findAwaitedPayer(account)) {
+      let account = first;
+      for (; this.#waiting.has(account) && !visited.has(account) && findUnsettled(account.credits); account = this.#getPayer(findUnsettled(account.credits)!)) {
         visited.add(account);
         path.push(account);
       }
-      if (!account || !path.includes(account)) continue;
+      if (!path.includes(account) || this.#awaitsSubmission(account)) continue;
       for (const member of path.slice(path.indexOf(account))) {
-        member.isOrderStrict = true;
+        member.blocker!.isOrderStrict = true;
         this.#releaseIfFunded(member);
       }
     }
   }
 
-  /** Returns the payer of the first unsettled credit, unless that has a submission of its own or is held behind one. */
-  #findAwaitedPayer(account: Account<T>): Account<T> | undefined {
-    const credit = findUnsettled(account.credits);
-    const payer = credit && !credit.isAlone ? this.#getPayer(credit) : undefined;
-    return payer?.blocker && !payer.blocker.isAlone ? payer : undefined;
+  /** Reports whether an unsettled credit depends, through any accounts, on a payment with a submission of its own. */
+  #awaitsSubmission(first: Account<T>): boolean {
+    const reached = new Set([first]);
+    for (const { blocker, credits } of reached) {
+      const unsettled = credits.filter(({ isSettled }) => !isSettled);
+      if (!blocker || blocker.isAlone || unsettled.some(({ isAlone }) => isAlone)) return true;
+      for (const credit of unsettled) reached.add(this.#getPayer(credit));
+    }
+    return false;
   }
 
   #getAccount(address: string): Account<T> {
@@ -146,9 +150,8 @@ export class BatchSchedule<T extends ScheduledPayment> {
   }
 
   #awaitsCredit(debit: T): boolean {
-    const { credits, isOrderStrict } = this.#getPayer(debit);
-    const credit = findUnsettled(credits);
-    return credit !== undefined && (credit.order! < debit.order! || !isOrderStrict);
+    const credit = findUnsettled(this.#getPayer(debit).credits);
+    return credit !== undefined && (credit.order! < debit.order! || !debit.isOrderStrict);
   }
 
   #releaseIfFunded(account: Account<T>): void {

@@ -74,22 +74,28 @@ export class BatchSchedule {
         for (const first of this.#waiting) {
             const path = [];
             let account = first;
-            for (; account && this.#waiting.has(account) && !visited.has(account); account = this.#findAwaitedPayer(account)) {
+            for (; this.#waiting.has(account) && !visited.has(account) && findUnsettled(account.credits); account = this.#getPayer(findUnsettled(account.credits))) {
                 visited.add(account);
                 path.push(account);
             }
-            if (!account || !path.includes(account))
+            if (!path.includes(account) || this.#awaitsSubmission(account))
                 continue;
             for (const member of path.slice(path.indexOf(account))) {
-                member.isOrderStrict = true;
+                member.blocker.isOrderStrict = true;
                 this.#releaseIfFunded(member);
             }
         }
     }
-    #findAwaitedPayer(account) {
-        const credit = findUnsettled(account.credits);
-        const payer = credit && !credit.isAlone ? this.#getPayer(credit) : undefined;
-        return payer?.blocker && !payer.blocker.isAlone ? payer : undefined;
+    #awaitsSubmission(first) {
+        const reached = new Set([first]);
+        for (const { blocker, credits } of reached) {
+            const unsettled = credits.filter(({ isSettled }) => !isSettled);
+            if (!blocker || blocker.isAlone || unsettled.some(({ isAlone }) => isAlone))
+                return true;
+            for (const credit of unsettled)
+                reached.add(this.#getPayer(credit));
+        }
+        return false;
     }
     #getAccount(address) {
         const key = address.toLowerCase();
@@ -109,9 +115,8 @@ export class BatchSchedule {
         return true;
     }
     #awaitsCredit(debit) {
-        const { credits, isOrderStrict } = this.#getPayer(debit);
-        const credit = findUnsettled(credits);
-        return credit !== undefined && (credit.order < debit.order || !isOrderStrict);
+        const credit = findUnsettled(this.#getPayer(debit).credits);
+        return credit !== undefined && (credit.order < debit.order || !debit.isOrderStrict);
     }
     #releaseIfFunded(account) {
         const { blocker } = account;
