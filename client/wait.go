@@ -151,18 +151,29 @@ func (c *Client) startWait(ctx context.Context, sale Sale, awaitedCount int) *sa
 		if !collector.IsKnown && rank < failover.WaitFanout {
 			step = min(step, time.Millisecond)
 		}
-		go w.pollGateways(ctx, gateway, rank, time.Duration(rank)*step)
+		w.startPolling(ctx, gateway, rank, time.Duration(rank)*step)
 	}
 	return w
 }
 
-// pollGateways keeps one request open until ctx ends or the wait is complete. It changes the gateway after a failure and, unless rank is 0, after each slice.
-func (w *saleWait) pollGateways(ctx context.Context, gateway, rank int, delay time.Duration) {
+// startPolling runs pollGateways, after a turn if gateway has just answered 429. The ranks get their turns in order.
+func (w *saleWait) startPolling(ctx context.Context, gateway, rank int, delay time.Duration) {
+	var turnTime time.Time
 	stored, _ := w.client.waitRejections.Load(gateway)
 	if latest, _ := stored.(waitRejection); time.Since(latest.receivedAt) < latest.retryAfter {
-		gateway, delay = w.replaceGateway(gateway, nil), 0
-		sleepFor(ctx, time.Until(w.polls.ReserveTurn(time.Now(), true, latest.retryAfter)))
+		if delay, turnTime = 0, w.polls.ReserveTurn(time.Now(), true, latest.retryAfter); rank > 0 {
+			gateway = w.replaceGateway(gateway)
+		}
 	}
+	go func() {
+		sleepFor(ctx, time.Until(turnTime))
+		w.pollGateways(ctx, gateway, rank, delay)
+	}()
+}
+
+// pollGateways keeps one request open until ctx ends or the wait is complete. It changes the gateway after a failure and, unless rank is 0, after each slice.
+// Rank 0 also stays after status 429. Only running gateways send that, so all requests would otherwise end at silent ones.
+func (w *saleWait) pollGateways(ctx context.Context, gateway, rank int, delay time.Duration) {
 	// The first failure costs no time. Later, gateways that answer at once and uselessly cause no busy loop.
 	for minInterval := time.Duration(0); ctx.Err() == nil && !w.isComplete(); {
 		startTime := time.Now()
@@ -171,33 +182,40 @@ func (w *saleWait) pollGateways(ctx context.Context, gateway, rank int, delay ti
 			continue
 		}
 		previous := gateway
-		if err != nil || rank > 0 {
-			gateway = w.replaceGateway(gateway, err)
-			if failure, hasStatus := errors.AsType[*statusError](err); hasStatus && gateway == previous {
+		failure, hasStatus := errors.AsType[*statusError](err)
+		isOverloaded := hasStatus && failure.Code == codeOverloaded
+		if w.recordFailure(gateway, err); err != nil && !isOverloaded || rank > 0 {
+			if gateway = w.replaceGateway(gateway); hasStatus && gateway == previous {
 				minInterval = max(minInterval, min(failure.retryAfter, failover.WaitSlice))
 			}
 		}
-		if failure, hasStatus := errors.AsType[*statusError](err); hasStatus && (failure.Code == codeOverloaded || failure.Code == codeNotReady) {
+		if isOverloaded || hasStatus && failure.Code == codeNotReady {
 			var retryAfter time.Duration
-			if failure.Code == codeOverloaded {
+			if isOverloaded {
 				retryAfter = min(failure.retryAfter, failover.WaitSlice)
 				w.client.waitRejections.Store(previous, waitRejection{time.Now(), retryAfter})
 				delay = 0 // A report would only add a request.
 			}
-			sleepFor(ctx, time.Until(w.polls.ReserveTurn(time.Now(), failure.Code == codeOverloaded, retryAfter)))
+			sleepFor(ctx, time.Until(w.polls.ReserveTurn(time.Now(), isOverloaded, retryAfter)))
 		}
 		sleepFor(ctx, minInterval-time.Since(startTime))
 		minInterval = pollInterval
 	}
 }
 
-// replaceGateway returns the gateway that has been idle for longest, and records a failure of the previous one.
-func (w *saleWait) replaceGateway(previous int, err error) int {
+// recordFailure keeps the most informative error of the wait. err can be nil.
+func (w *saleWait) recordFailure(gateway int, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if err != nil && (w.cause == nil || rankCause(err) >= rankCause(w.cause)) {
-		w.cause = fmt.Errorf("gateway %s: %w", w.client.config.Gateways[previous], err)
+		w.cause = fmt.Errorf("gateway %s: %w", w.client.config.Gateways[gateway], err)
 	}
+}
+
+// replaceGateway returns the gateway that has been idle for longest.
+func (w *saleWait) replaceGateway(previous int) int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	w.idleGateways = append(w.idleGateways, previous)
 	next := w.idleGateways[0]
 	w.idleGateways = w.idleGateways[1:]

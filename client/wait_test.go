@@ -248,6 +248,29 @@ func TestFirstWaitPassesFourSilentGatewaysWithinASecond(t *testing.T) {
 	})
 }
 
+// KB1700
+func TestWaitKeepsARequestAtAnOverloadedGatewayBesideSilentOnes(t *testing.T) {
+	for _, isRejectionKnown := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newSaleFixture(t, 400*time.Millisecond)
+			rejectUnpaid := func(writer http.ResponseWriter, request *http.Request) {
+				if time.Now().Before(f.finalTimes[0]) {
+					writeJSON(writer, http.StatusTooManyRequests, payment.Problem{Code: codeOverloaded})
+				} else {
+					f.serveSale(1, 350)(writer, request)
+				}
+			}
+			c := f.newClient(t, rejectUnpaid, serveNothing, serveNothing, serveNothing)
+			if setCollector(c, new(0)); isRejectionKnown {
+				c.waitRejections.Store(0, waitRejection{time.Now(), 100 * time.Millisecond})
+			}
+			received, err := c.WaitForPayments(limitTime(t, 2*time.Second), waitedSale)
+			require.NoError(t, err)
+			f.requirePayments(t, received, 1)
+		})
+	}
+}
+
 // setCollector leaves the collector unknown if gateway is nil.
 func setCollector(c *Client, gateway *int) {
 	if gateway != nil {

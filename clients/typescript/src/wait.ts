@@ -107,11 +107,14 @@ export class SaleWait {
     return Object.assign([...this.#received], { isComplete: false } as const);
   }
 
-  /** Keeps one request open. It changes the gateway after a failure and, unless isFirst, after each slice. */
+  /**
+   * Keeps one request open. It changes the gateway after a failure and, unless isFirst, after each slice.
+   * The first also stays after status 429. Only running gateways send that, so all requests would otherwise end at silent ones.
+   */
   async #pollGateways(gateway: string, proofDelayMillis: number, isFirst: boolean, signal: AbortSignal): Promise<void> {
     const latest = this.history.rejections?.get(gateway);
     if (latest && performance.now() - latest.receivedMillis < latest.retryAfterMillis) {
-      [gateway, proofDelayMillis] = [this.#replaceGateway(gateway), 0];
+      [gateway, proofDelayMillis] = [isFirst ? gateway : this.#replaceGateway(gateway), 0];
       await waitMillis(this.#polls.reserveTurn(performance.now(), true, latest.retryAfterMillis), signal);
     }
     // The first failure costs no time. Later, gateways that answer at once and uselessly cause no busy loop.
@@ -129,7 +132,7 @@ export class SaleWait {
         (this.history.rejections ??= new Map()).set(gateway, { receivedMillis: performance.now(), retryAfterMillis: Math.min(rejection.retryAfterMillis, SLICE_MILLIS) });
         proofDelayMillis = 0; // A report would only add a request.
       }
-      if (hasFailed || !isFirst) gateway = this.#replaceGateway(gateway);
+      if ((hasFailed && !rejection?.isOverloaded) || !isFirst) gateway = this.#replaceGateway(gateway);
       if (rejection) await waitMillis(this.#polls.reserveTurn(performance.now(), rejection.isOverloaded, rejection.retryAfterMillis), signal);
       await waitMillis(minIntervalMillis - (performance.now() - startMillis), signal);
       minIntervalMillis = MIN_POLL_INTERVAL_MILLIS;

@@ -8,10 +8,11 @@ import { attestOutcome, network, payer, sale } from "./fixture.js";
 
 /** Each behavior lists the sequence numbers of the payments that the gateway reports, and the amount that it gets attested. */
 const behaviors = { honest: [[0n, 1n], 350n], hideBoth: [[], 350n], hideSecond: [[0n], 350n], attestSmaller: [[0n, 1n], 1n], stall: undefined, slowProof: [[0n, 1n], 350n] };
-Object.assign(behaviors, { distantSlowProof: behaviors.honest, lateHideSecond: behaviors.hideSecond, withholdProof: behaviors.honest, paidOnOtherNetwork: behaviors.honest, retractSecond: behaviors.honest });
+Object.assign(behaviors, { distantSlowProof: behaviors.honest, lateHideSecond: behaviors.hideSecond, withholdProof: behaviors.honest, paidOnOtherNetwork: behaviors.honest, retractSecond: behaviors.honest, rejectFirst: behaviors.honest });
 
 async function startClient(context, names, options) {
   const [proofRequests, saleWaits, statusRequests] = [[], [], []];
+  let hasRejected = false;
   const server = createServer(async (request, response) => {
     const { pathname, searchParams } = new URL(request.url, "http://localhost");
     const [, , name, , route] = pathname.split("/");
@@ -20,6 +21,7 @@ async function startClient(context, names, options) {
     if (route === "status") statusRequests.push(name);
     if (route === "sales") saleWaits.push(searchParams.get("wait_ms"));
     if (!behaviors[name]) return;
+    if (name === "rejectFirst" && route === "sales" && !hasRejected) return (hasRejected = true), void response.writeHead(429).end(JSON.stringify({ code: "overloaded" }));
     if (route !== "sales") return void response.writeHead(route === "status" ? 200 : 404).end(JSON.stringify({ network_id: network.id }));
     const [[sequences, amount], payments] = [behaviors[name], []];
     const attestors = [...Buffer.from(searchParams.get("attestors") ?? "", "base64url")].filter((_, index) => index % 2);
@@ -126,6 +128,12 @@ for (const fanout of [1, 2, 3]) {
 
 test("a first wait passes four silent gateways before their slices end", async (context) => {
   const { client } = await startClient(context, [...Array(4).fill("stall"), "honest"]);
+  assert.notEqual((await client.waitForPayments(sale, { timeoutMillis: 4900 })).length, 0);
+});
+
+// KB1700
+test("a wait keeps a request at an overloaded gateway beside silent ones", async (context) => {
+  const { client } = await startClient(context, ["rejectFirst", ...Array(6).fill("stall")]);
   assert.notEqual((await client.waitForPayments(sale, { timeoutMillis: 4900 })).length, 0);
 });
 

@@ -71,7 +71,7 @@ export class SaleWait {
     async #pollGateways(gateway, proofDelayMillis, isFirst, signal) {
         const latest = this.history.rejections?.get(gateway);
         if (latest && performance.now() - latest.receivedMillis < latest.retryAfterMillis) {
-            [gateway, proofDelayMillis] = [this.#replaceGateway(gateway), 0];
+            [gateway, proofDelayMillis] = [isFirst ? gateway : this.#replaceGateway(gateway), 0];
             await waitMillis(this.#polls.reserveTurn(performance.now(), true, latest.retryAfterMillis), signal);
         }
         for (let minIntervalMillis = 0; !signal.aborted;) {
@@ -92,7 +92,7 @@ export class SaleWait {
                 (this.history.rejections ??= new Map()).set(gateway, { receivedMillis: performance.now(), retryAfterMillis: Math.min(rejection.retryAfterMillis, SLICE_MILLIS) });
                 proofDelayMillis = 0;
             }
-            if (hasFailed || !isFirst)
+            if ((hasFailed && !rejection?.isOverloaded) || !isFirst)
                 gateway = this.#replaceGateway(gateway);
             if (rejection)
                 await waitMillis(this.#polls.reserveTurn(performance.now(), rejection.isOverloaded, rejection.retryAfterMillis), signal);
