@@ -34,7 +34,8 @@ export class SaleAlerts {
     alert.dataset.state = isLate ? "unknown" : state;
     setText(alert.querySelector("span")!, needsAttention ? `${summary} ${detail}` : `Earlier sale, ${summary}${isLate ? ` ${LATE_PAYMENT_TEXT}` : ""}`);
     if (isLate) setText(button, "Dismiss");
-    if (isLate || state === "refund") button.addEventListener("click", () => (isLate ? this.onDismiss(sale) : this.onSettle(sale)));
+    // The second click of a double click can hit the button of the next notice, which has moved under the pointer.
+    if (isLate || state === "refund") button.addEventListener("click", (event) => event.detail > 1 || (isLate ? this.onDismiss(sale) : this.onSettle(sale)));
     else button.remove();
     return alert;
   }

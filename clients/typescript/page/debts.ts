@@ -41,12 +41,22 @@ function listPurchaseCandidates(sale: StoredSale, entries: PaidEntry[]): PaidEnt
   return entries.filter((entry) => entry.amount >= sale.request.amount && computeHeldAmount(sale, entry) > 0n);
 }
 
+/** Reports whether the refunds of a payment of another amount, refused ones included, cover all of it, and none of them is its excess over the price. */
+function isRejected(sale: StoredSale, { key, amount, isMatching }: PaidEntry): boolean {
+  if (isMatching || listRefunds(sale, key).some(({ payment }) => payment.amount === amount - sale.request.amount)) return false;
+  return addRefunds(sale, ({ paymentKey, outcome }) => paymentKey === key && outcome !== "refused") + computeRefusedAmount(sale, key) >= amount;
+}
+
+/** Returns the payment that was the only candidate at the time of one of its refunds. */
+function findReturnedPurchase(sale: StoredSale, entries: PaidEntry[]): PaidEntry | undefined {
+  return entries.find((entry, index) => entry.amount >= sale.request.amount && !isRejected(sale, entry) && listRefunds(sale, entry.key).some(({ isOfPurchase = index === 0 }) => isOfPurchase));
+}
+
 /** Returns the payment for the goods. Among several, the cashier selects it by refunding the others. */
 function findPurchase(sale: StoredSale, entries: PaidEntry[]): PaidEntry | undefined {
   if (sale.isCancelled) return undefined;
-  const returned = entries.find(({ key, amount }, index) => amount >= sale.request.amount && listRefunds(sale, key).some(({ isOfPurchase = index === 0 }) => isOfPurchase));
   const addAttempts = ({ key }: PaidEntry) => addRefunds(sale, ({ paymentKey }) => paymentKey === key);
-  return returned ?? listPurchaseCandidates(sale, entries).sort((left, right) => Number(addAttempts(left) - addAttempts(right)))[0];
+  return findReturnedPurchase(sale, entries) ?? listPurchaseCandidates(sale, entries).sort((left, right) => Number(addAttempts(left) - addAttempts(right)))[0];
 }
 
 /** Returns the amount of the refused refunds of a payment that the cashier has neither sent again nor settled. */
@@ -68,6 +78,28 @@ export function listDebts(sale: StoredSale): Debt[] {
     const amount = heldAmount - keptAmount > refusedAmount ? heldAmount - keptAmount : refusedAmount;
     return amount > 0n ? [{ key, payer, amount, refusedAmount }] : [];
   });
+}
+
+/** Reports whether a payment of the price has no refund, and every other payment has another amount and is refunded in full. */
+export function isCorrected(sale: StoredSale): boolean {
+  const entries = listPaidEntries(sale);
+  return countFinalPayments(sale) === 1 && entries.every((entry) => computeHeldAmount(sale, entry) === (entry.isMatching ? entry.amount : 0n));
+}
+
+/**
+ * The store has neither the purpose of a partial refund nor the method by which a debt was settled, so listDebts can select the wrong purchase.
+ * This returns the payment whose debt depends on that, and the partly refunded payment, if that is the cause.
+ */
+export function findAmbiguousPayment(sale: StoredSale): { entry: PaidEntry; partlyRefunded?: PaidEntry } | undefined {
+  const entries = listPaidEntries(sale);
+  const settledKeys = listSettledKeys(sale, entries);
+  const entry = findPurchase(sale, entries.filter(({ key }) => !settledKeys.includes(key)));
+  if (!entry) return undefined;
+  if (settledKeys.length > 0) return entries.some(({ key, isMatching }) => isMatching && settledKeys.includes(key)) ? undefined : { entry };
+  if (findReturnedPurchase(sale, entries)) return undefined;
+  const isPartlyRefunded = (other: PaidEntry) => other !== entry && computeHeldAmount(sale, other) < other.amount;
+  const partlyRefunded = listPurchaseCandidates(sale, entries).find(isPartlyRefunded);
+  return partlyRefunded && { entry, partlyRefunded };
 }
 
 /** Reports whether no single payment covers the price of a sale that is not cancelled. */

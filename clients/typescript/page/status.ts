@@ -1,7 +1,7 @@
 // What the page tells the cashier about a sale. It says "Not paid" only after a verified refusal.
 import { type Notice, formatAmount } from "../src/index.js";
 import { addRefunds, computePaidAmount, computeTip, countFinalPayments } from "./amounts.js";
-import { isUnderpaid, listDebts } from "./debts.js";
+import { findAmbiguousPayment, isCorrected, isUnderpaid, listDebts } from "./debts.js";
 import type { Status } from "./dom.js";
 import type { StoredSale } from "./store.js";
 
@@ -129,12 +129,23 @@ function describeRequest(sale: StoredSale, check: BalanceCheck, nowMillis: numbe
   return { state: "closed", headline: sale.isCancelled ? "Withdrawn" : "Request expired", detail: `The balance shows no payment for it so far. ${remark}, and Sales then shows that.` };
 }
 
+function describeAlternativeDebt(sale: StoredSale): string {
+  const ambiguous = findAmbiguousPayment(sale);
+  if (!ambiguous) return "";
+  const formatPayer = ({ payer }: { payer?: string }) => (payer ? `wallet ${abbreviateAddress(payer)}` : "a customer");
+  const { entry, partlyRefunded } = ambiguous;
+  return partlyRefunded
+    ? ` But if the refund to ${formatPayer(partlyRefunded)} was for returned goods, refund the payment of ${formatPayer(entry)} instead.`
+    : ` But if you have returned the settled payment, keep ${formatAmount(sale.request.amount)} of the payment of ${formatPayer(entry)} for the goods.`;
+}
+
 /** Names each payer to whom a refund is owed. The cashier decides whether an underpayment is completed or returned. */
 function describeDebts(sale: StoredSale): string {
-  return listDebts(sale).map(({ payer, amount, refusedAmount }) => {
+  const text = listDebts(sale).map(({ payer, amount, refusedAmount }) => {
     const [name, owedAmount] = [payer ? `Wallet ${abbreviateAddress(payer)}` : "A customer", isUnderpaid(sale) ? refusedAmount : amount];
     return owedAmount > 0n ? ` ${name} is owed ${formatAmount(owedAmount)}.` : ` ${name} has paid less than the price, and the shop holds ${formatAmount(amount)} of that.`;
   }).join("");
+  return text && text + describeAlternativeDebt(sale);
 }
 
 /** Adds the refunds and the debts of a sale to the status of its payments. */
@@ -150,6 +161,9 @@ function describeRefunds(sale: StoredSale, paid: Status): Status {
   }
   if (refundedAmount === 0n) return { ...paid, state: debtText ? "refund" : paid.state, detail: paid.detail + debtText };
   const headline = `Refunded ${formatAmount(refundedAmount)} of ${formatAmount(computePaidAmount(sale))}`;
+  if (!debtText && !sale.isCancelled && isCorrected(sale)) {
+    return { state: "final", headline, detail: `Verified. The other amount is refunded and the price is paid, so hand over the goods once.${remark}` };
+  }
   return { state: debtText ? "refund" : "closed", headline, detail: `Verified.${debtText ? "" : " The customer has received the refund."}${remark}` };
 }
 

@@ -20,7 +20,7 @@ export interface StoredSale {
   /** A record without settledKeys has the number of settled final payments, and that of settled otherAmounts. */
   settledCount?: number;
   settledOtherCount?: number;
-  /** The sale is paid, and no visible tab has shown it in the form since. */
+  /** No visible tab has shown the sale in the form since its latest payment. */
   isPaymentUnseen?: boolean;
   /** The code of a decline or the reason of a refusal. It has no proof. */
   cause?: string;
@@ -95,7 +95,7 @@ export class Store {
   async changeSale(reference: string, getChange: (sale: StoredSale) => Partial<StoredSale>): Promise<StoredSale> {
     const updated = await this.#updateRecord<StoredSale>("sales", reference, (sale) => {
       const changed = { ...sale!, ...getChange(sale!) };
-      return computePaidAmount(sale!) === 0n && computePaidAmount(changed) > 0n ? { ...changed, isPaymentUnseen: true } : changed;
+      return computePaidAmount(changed) > computePaidAmount(sale!) ? { ...changed, isPaymentUnseen: true } : changed;
     });
     this.#announceChange();
     return updated;

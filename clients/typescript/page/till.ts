@@ -42,8 +42,8 @@ export class Till {
     (shown) => void this.#runAction(() => this.store.changeSale(shown.request.reference, (current) => ({ ...settleDebts(current, shown), isPaymentUnseen: false }))),
     (shown) => void this.#runAction(() => this.#markPaymentSeen(shown)),
   );
-  /** The sales for which this tab has called markPaymentSeen while rendering. */
-  readonly #seenReferences = new Set<string>();
+  /** The paid amount at which this tab has last called markPaymentSeen while rendering, by reference. */
+  readonly #seenAmounts = new Map<string, bigint>();
   #sales: StoredSale[] = [];
   /** The sale that the form shows. It is undefined after an edit, until the form is stored as a new sale. */
   #selectedReference: string | undefined;
@@ -231,8 +231,8 @@ export class Till {
     this.#refunds.showForm(sale);
     this.#list.showSales(this.#sales, this.#selectedReference, getStatus);
     this.#alerts.showAlerts(this.#sales, this.#selectedReference, getStatus);
-    if (sale?.isPaymentUnseen && !document.hidden && !this.#seenReferences.has(sale.request.reference)) {
-      this.#seenReferences.add(sale.request.reference);
+    if (sale?.isPaymentUnseen && !document.hidden && this.#seenAmounts.get(sale.request.reference) !== computePaidAmount(sale)) {
+      this.#seenAmounts.set(sale.request.reference, computePaidAmount(sale));
       this.#markPaymentSeen(sale).catch(console.error); // After a failed write, the sale gets a notice.
     }
   }

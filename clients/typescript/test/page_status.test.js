@@ -108,6 +108,53 @@ test("each payment has its own debt until it is refunded or settled", () => {
   }
 });
 
+test("an overpayment that is refunded in full is not the purchase", () => {
+  for (const [steps, expected] of [
+    ["pay a 900, refund a 900, final 0, pay b 500", ""],
+    ["pay a 900, refund a 300, final 0, refund a 600, final 1, pay b 500", ""],
+    ["pay a 900, refund a 900, pay b 500", "a 900"],
+    ["pay a 900, refund a 900, refused 0, pay b 500", "a 900"],
+    ["pay a 900, refund a 900, final 0, pay b 600", "b 100"],
+    ["pay a 900, refund a 900, final 0, pay b 500, pay c 500", "c 500"],
+    ["pay a 900, refund a 900, final 0, pay b 500, refund b 500, final 1, pay c 500", "c 500"],
+    ["pay a 900, refund a 450, refused 0, refund a 450, final 1, pay b 500", "b 500"],
+    ["pay a 900, refund a 400, final 0, pay b 500", "b 500"],
+    ["pay a 900, refund a 400, final 0, refund a 500, final 1, pay b 500", "b 500"],
+  ]) assert.equal(formatDebts(runSteps(steps)), expected, steps);
+});
+
+test("a payment that replaces a refunded other amount is final", () => {
+  for (const [steps, expected] of [
+    ["pay a 900, refund a 900, final 0", "closed"],
+    ["pay a 900, refund a 900, final 0, pay b 500", "final"],
+    ["pay a 300, refund a 300, final 0, pay b 500", "final"],
+    ["pay a 300, refund a 300, final 0, pay b 500, refund b 500, final 1", "closed"],
+    ["pay a 300, refund a 300, final 0, pay b 500, pay c 500", "refund"],
+    ["cancel, pay a 300, refund a 300, final 0, pay b 500", "refund"],
+  ]) {
+    const { state, detail } = describeSale(runSteps(steps), {}, {}, 0);
+    assert.deepEqual([state, /hand over the goods/.test(detail)], [expected, expected === "final"], steps);
+  }
+});
+
+test("a debt that depends on the purpose of a partial refund or of Settled names the alternative", () => {
+  const settledText = "But if you have returned the settled payment, keep 5.00 of the payment of wallet …b for the goods.";
+  for (const [steps, expected] of [
+    ["pay a 500, pay b 500, refund a 100, final 0", "But if the refund to wallet …a was for returned goods, refund the payment of wallet …b instead."],
+    ["pay a 500, pay b 500, refund b 100, final 0", "But if the refund to wallet …b was for returned goods, refund the payment of wallet …a instead."],
+    ["pay a 500, pay b 500", undefined],
+    ["pay a 500, pay b 500, refund a 500, refused 0", undefined],
+    ["pay a 500, pay b 500, refund a 100, final 0, refund b 500, final 1", undefined],
+    ["pay a 500, refund a 100, final 0, pay b 500, refund b 200, final 1", undefined],
+    ["pay a 300, settle, pay b 500", settledText],
+    ["pay a 900, settle, pay b 500", settledText],
+    ["pay a 300, settle, pay b 600, refund b 100, final 0", settledText],
+    ["pay a 300, settle, pay b 200", undefined],
+    ["pay a 300, settle, pay b 500, settle, pay c 500", undefined],
+    ["cancel, pay a 300, settle, pay b 500", undefined],
+  ]) assert.equal(describeSale(runSteps(steps), {}, {}, 0).detail.match(/But if.*/)?.[0], expected, steps);
+});
+
 test("a record without isOfPurchase, retriedAmount and settledKeys has its debts", () => {
   for (const [steps, fields, expected] of [
     ["pay a 500, refund a 500, final 0, pay b 500", {}, "b 500"],

@@ -693,6 +693,40 @@ test("the notice of a late payment outlasts typing and a reload, and leaves the 
   await shop.context().close();
 });
 
+test("a payment after a refunded other amount has a notice only if no tab has shown it", () => runWithNewShop(async (shop) => {
+  const refundOtherAmount = async (item) => {
+    await createSale(item, "20", shop);
+    const uri = await shop.textContent("#uri");
+    payFromNewWallet(uri.replace("amount=20.00", "amount=2.00"));
+    await refundAmount("2", shop);
+    await waitForText("#sale-status", "Refunded 2.00 of 2.00", shop);
+    return uri;
+  };
+  payFromNewWallet(await refundOtherAmount("Shown"));
+  await waitForText("#sale-status", "Refunded 2.00 of 22.00", shop);
+  const lateUri = await refundOtherAmount("Late");
+  for (const item of ["Next", "Last"]) await createSale(item, "1", shop);
+  payFromNewWallet(lateUri);
+  await waitForText(getRowSelector("Late"), "Refunded 2.00 of 22.00", shop);
+  assert.match(await shop.textContent("#sale-alerts"), /^Earlier sale, Late[^·]*·[^·]*Hand over the goods[^·]*$/);
+}));
+
+test("the second click of a double click settles no debt", () => runWithNewShop(async (shop) => {
+  for (const item of ["Cake", "Tart"]) {
+    await createSale(item, "20", shop);
+    payFromNewWallet((await shop.textContent("#uri")).replace("amount=20.00", "amount=21.00"));
+    await waitForText("#sale-alerts", item, shop);
+  }
+  await shop.click('#sale-alerts p:has-text("Tart") button');
+  await waitForRow("Tart", "final", shop);
+  await shop.waitForSelector("#new-sale:enabled");
+  await shop.dispatchEvent('#sale-alerts p:has-text("Cake") button', "click", { detail: 2 });
+  // The store commits this sale after any write of that click.
+  await createSale("Next", "1", shop);
+  await reloadPage(shop);
+  assert.match(await shop.textContent("#sale-alerts"), /Cake.*is owed 1.00/);
+}));
+
 test("a window watches its sale while another holds the watch lock", () => runWithNewShop(async (shop) => {
   // The slice of another window never ends, and no balance starts a search.
   await shop.context().route("**/v1/accounts/**", (route) => route.abort());

@@ -35,7 +35,7 @@ export class SaleAlerts {
         if (isLate)
             setText(button, "Dismiss");
         if (isLate || state === "refund")
-            button.addEventListener("click", () => (isLate ? this.onDismiss(sale) : this.onSettle(sale)));
+            button.addEventListener("click", (event) => event.detail > 1 || (isLate ? this.onDismiss(sale) : this.onSettle(sale)));
         else
             button.remove();
         return alert;

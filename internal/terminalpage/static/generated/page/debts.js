@@ -18,12 +18,19 @@ function listSettledKeys(sale, entries) {
 function listPurchaseCandidates(sale, entries) {
     return entries.filter((entry) => entry.amount >= sale.request.amount && computeHeldAmount(sale, entry) > 0n);
 }
+function isRejected(sale, { key, amount, isMatching }) {
+    if (isMatching || listRefunds(sale, key).some(({ payment }) => payment.amount === amount - sale.request.amount))
+        return false;
+    return addRefunds(sale, ({ paymentKey, outcome }) => paymentKey === key && outcome !== "refused") + computeRefusedAmount(sale, key) >= amount;
+}
+function findReturnedPurchase(sale, entries) {
+    return entries.find((entry, index) => entry.amount >= sale.request.amount && !isRejected(sale, entry) && listRefunds(sale, entry.key).some(({ isOfPurchase = index === 0 }) => isOfPurchase));
+}
 function findPurchase(sale, entries) {
     if (sale.isCancelled)
         return undefined;
-    const returned = entries.find(({ key, amount }, index) => amount >= sale.request.amount && listRefunds(sale, key).some(({ isOfPurchase = index === 0 }) => isOfPurchase));
     const addAttempts = ({ key }) => addRefunds(sale, ({ paymentKey }) => paymentKey === key);
-    return returned ?? listPurchaseCandidates(sale, entries).sort((left, right) => Number(addAttempts(left) - addAttempts(right)))[0];
+    return findReturnedPurchase(sale, entries) ?? listPurchaseCandidates(sale, entries).sort((left, right) => Number(addAttempts(left) - addAttempts(right)))[0];
 }
 function computeRefusedAmount(sale, key) {
     const addRefund = (sum, { payment: { amount }, outcome, retriedAmount = selectMinimum(sum, amount) }) => sum - retriedAmount + (outcome === "refused" ? amount : 0n);
@@ -41,6 +48,24 @@ export function listDebts(sale) {
         const amount = heldAmount - keptAmount > refusedAmount ? heldAmount - keptAmount : refusedAmount;
         return amount > 0n ? [{ key, payer, amount, refusedAmount }] : [];
     });
+}
+export function isCorrected(sale) {
+    const entries = listPaidEntries(sale);
+    return countFinalPayments(sale) === 1 && entries.every((entry) => computeHeldAmount(sale, entry) === (entry.isMatching ? entry.amount : 0n));
+}
+export function findAmbiguousPayment(sale) {
+    const entries = listPaidEntries(sale);
+    const settledKeys = listSettledKeys(sale, entries);
+    const entry = findPurchase(sale, entries.filter(({ key }) => !settledKeys.includes(key)));
+    if (!entry)
+        return undefined;
+    if (settledKeys.length > 0)
+        return entries.some(({ key, isMatching }) => isMatching && settledKeys.includes(key)) ? undefined : { entry };
+    if (findReturnedPurchase(sale, entries))
+        return undefined;
+    const isPartlyRefunded = (other) => other !== entry && computeHeldAmount(sale, other) < other.amount;
+    const partlyRefunded = listPurchaseCandidates(sale, entries).find(isPartlyRefunded);
+    return partlyRefunded && { entry, partlyRefunded };
 }
 export function isUnderpaid(sale) {
     return !sale.isCancelled && listPaidEntries(sale).every(({ amount }) => amount < sale.request.amount);

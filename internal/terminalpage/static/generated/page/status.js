@@ -1,6 +1,6 @@
 import { formatAmount } from "../src/index.js";
 import { addRefunds, computePaidAmount, computeTip, countFinalPayments } from "./amounts.js";
-import { isUnderpaid, listDebts } from "./debts.js";
+import { findAmbiguousPayment, isCorrected, isUnderpaid, listDebts } from "./debts.js";
 const MAX_CHECK_AGE_MILLIS = 10_000;
 const CAUSE_TEXTS = {
     insufficient_funds: "The customer has insufficient funds.",
@@ -96,11 +96,22 @@ function describeRequest(sale, check, nowMillis) {
     const remark = nowMillis < expiryMillis ? "A customer who has its code can still pay until it expires" : "One that a wallet sent in time can still arrive";
     return { state: "closed", headline: sale.isCancelled ? "Withdrawn" : "Request expired", detail: `The balance shows no payment for it so far. ${remark}, and Sales then shows that.` };
 }
+function describeAlternativeDebt(sale) {
+    const ambiguous = findAmbiguousPayment(sale);
+    if (!ambiguous)
+        return "";
+    const formatPayer = ({ payer }) => (payer ? `wallet ${abbreviateAddress(payer)}` : "a customer");
+    const { entry, partlyRefunded } = ambiguous;
+    return partlyRefunded
+        ? ` But if the refund to ${formatPayer(partlyRefunded)} was for returned goods, refund the payment of ${formatPayer(entry)} instead.`
+        : ` But if you have returned the settled payment, keep ${formatAmount(sale.request.amount)} of the payment of ${formatPayer(entry)} for the goods.`;
+}
 function describeDebts(sale) {
-    return listDebts(sale).map(({ payer, amount, refusedAmount }) => {
+    const text = listDebts(sale).map(({ payer, amount, refusedAmount }) => {
         const [name, owedAmount] = [payer ? `Wallet ${abbreviateAddress(payer)}` : "A customer", isUnderpaid(sale) ? refusedAmount : amount];
         return owedAmount > 0n ? ` ${name} is owed ${formatAmount(owedAmount)}.` : ` ${name} has paid less than the price, and the shop holds ${formatAmount(amount)} of that.`;
     }).join("");
+    return text && text + describeAlternativeDebt(sale);
 }
 function describeRefunds(sale, paid) {
     const [pendingAmount, refundedAmount] = [addRefunds(sale, ({ outcome }) => !outcome), addRefunds(sale, ({ outcome }) => outcome === "final")];
@@ -115,6 +126,9 @@ function describeRefunds(sale, paid) {
     if (refundedAmount === 0n)
         return { ...paid, state: debtText ? "refund" : paid.state, detail: paid.detail + debtText };
     const headline = `Refunded ${formatAmount(refundedAmount)} of ${formatAmount(computePaidAmount(sale))}`;
+    if (!debtText && !sale.isCancelled && isCorrected(sale)) {
+        return { state: "final", headline, detail: `Verified. The other amount is refunded and the price is paid, so hand over the goods once.${remark}` };
+    }
     return { state: debtText ? "refund" : "closed", headline, detail: `Verified.${debtText ? "" : " The customer has received the refund."}${remark}` };
 }
 export function describeSale(sale, progress, check, nowMillis) {

@@ -36,7 +36,7 @@ export class Store {
     async changeSale(reference, getChange) {
         const updated = await this.#updateRecord("sales", reference, (sale) => {
             const changed = { ...sale, ...getChange(sale) };
-            return computePaidAmount(sale) === 0n && computePaidAmount(changed) > 0n ? { ...changed, isPaymentUnseen: true } : changed;
+            return computePaidAmount(changed) > computePaidAmount(sale) ? { ...changed, isPaymentUnseen: true } : changed;
         });
         this.#announceChange();
         return updated;

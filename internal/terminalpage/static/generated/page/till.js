@@ -36,7 +36,7 @@ export class Till {
     #refunds;
     #list;
     #alerts = new SaleAlerts((shown) => void this.#runAction(() => this.store.changeSale(shown.request.reference, (current) => ({ ...settleDebts(current, shown), isPaymentUnseen: false }))), (shown) => void this.#runAction(() => this.#markPaymentSeen(shown)));
-    #seenReferences = new Set();
+    #seenAmounts = new Map();
     #sales = [];
     #selectedReference;
     #formVersion = 0;
@@ -220,8 +220,8 @@ export class Till {
         this.#refunds.showForm(sale);
         this.#list.showSales(this.#sales, this.#selectedReference, getStatus);
         this.#alerts.showAlerts(this.#sales, this.#selectedReference, getStatus);
-        if (sale?.isPaymentUnseen && !document.hidden && !this.#seenReferences.has(sale.request.reference)) {
-            this.#seenReferences.add(sale.request.reference);
+        if (sale?.isPaymentUnseen && !document.hidden && this.#seenAmounts.get(sale.request.reference) !== computePaidAmount(sale)) {
+            this.#seenAmounts.set(sale.request.reference, computePaidAmount(sale));
             this.#markPaymentSeen(sale).catch(console.error);
         }
     }
