@@ -43,6 +43,8 @@ type bufferedConnection struct {
 	memory           connectionMemory
 	headers          headerMemory
 	isAborted        atomic.Bool
+	// recordUse is called at the end of each handler. It is nil without a connectionTable.
+	recordUse func()
 	// submissionCount counts the passed submissions that have no response yet.
 	submissionCount atomic.Int64
 	isProxy         bool

@@ -43,9 +43,9 @@ type connectionEntry struct {
 	socket io.Closer
 	// hasInput is set by each read, and cleared when the entry is passed over for eviction.
 	hasInput atomic.Bool
-	// arrivalTime and inputTime, that of the last read, are durations since connectionTable.startTime.
+	// arrivalTime and useTime, that of the last read or end of a request, are durations since connectionTable.startTime.
 	arrivalTime time.Duration
-	inputTime   atomic.Int64
+	useTime     atomic.Int64
 	// client is nil once the entry is removed.
 	client  *connectedClient
 	element *list.Element

@@ -10,8 +10,9 @@ const (
 )
 
 // removeForMemory returns a connection that the caller must close, or nil if only trusted proxies have any.
+// It also returns nil if the selected connection is in use, and isSpared is true for its client.
 // Few clients can fill the memory, so the one with the most connections can be a shop with a few busy tills.
-func (t *connectionTable) removeForMemory() *connectionEntry {
+func (t *connectionTable) removeForMemory(isSpared func(ClientIndex) bool) *connectionEntry {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.ranking) == 0 || t.ranking[0].isProxy {
@@ -26,6 +27,9 @@ func (t *connectionTable) removeForMemory() *connectionEntry {
 			entry = other
 		}
 	}
+	if entry.getUse(time.Since(t.startTime)) != useNone && isSpared(hashAddress(entry.client.prefix.Addr())) {
+		return nil
+	}
 	t.removeEntry(entry)
 	return entry
 }
@@ -34,7 +38,7 @@ func (t *connectionTable) removeForMemory() *connectionEntry {
 type connectionUse int
 
 const (
-	useNone   connectionUse = iota // no request, and no input for minUnusedDuration
+	useNone   connectionUse = iota // no request and no input for minUnusedDuration
 	useRecent                      // between two requests
 	useBusy
 	useNew // younger than minUnusedDuration, and in its handshake or a request
@@ -48,7 +52,7 @@ func (e *connectionEntry) getUse(now time.Duration) connectionUse {
 		return useNew
 	case isBusy:
 		return useBusy
-	case now-time.Duration(e.inputTime.Load()) < minUnusedDuration:
+	case now-time.Duration(e.useTime.Load()) < minUnusedDuration:
 		return useRecent
 	default:
 		return useNone

@@ -79,7 +79,10 @@ func New(configuration Config) *Limiter {
 		proxyHeaderMemory: NewPreemptiveLimit(maxHeaderMemoryBytes, limits.ClientSharePercent),
 		clientMemory:      newClientMemory(limits),
 	}
-	l.clientMemory.reclaimer = memoryReclaimer{waitingPayments: l.PaymentQuota.Waiting, waitingQueries: l.QueryQuota.Waiting, onBusyEviction: configuration.OnAbort}
+	l.clientMemory.reclaimer = memoryReclaimer{
+		waitingPayments: l.PaymentQuota.Waiting, waitingQueries: l.QueryQuota.Waiting,
+		paymentMemory: l.paymentMemory, queryMemory: l.queryMemory, onBusyEviction: configuration.OnAbort,
+	}
 	return l
 }
 
@@ -116,6 +119,9 @@ func (l *Limiter) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if connection := getConnection(request); connection != nil {
 		connection.requestCount.Add(1)
 		defer connection.requestCount.Add(-1)
+		if connection.recordUse != nil {
+			defer connection.recordUse()
+		}
 		connection.hasServedRequest.Store(true)
 		if request.ProtoMajor != 2 {
 			connection.headers.beginRequest()

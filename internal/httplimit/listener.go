@@ -43,6 +43,7 @@ func (l *limitedListener) admitConnection(connection net.Conn) *limitedConnectio
 	if entry == nil {
 		return nil
 	}
+	buffered.recordUse = func() { entry.useTime.Store(int64(time.Since(l.table.startTime))) }
 	abort := func() {
 		limiter.config.OnAbort()
 		buffered.abortConnection()
@@ -81,7 +82,7 @@ type limitedConnection struct {
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.bufferedConnection.Read(buffer)
 	c.entry.hasInput.Store(true)
-	c.entry.inputTime.Store(int64(time.Since(c.table.startTime)))
+	c.recordUse()
 	if reserveErr := c.headers.recordInput(count); reserveErr != nil {
 		return 0, reserveErr
 	}

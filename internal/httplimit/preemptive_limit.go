@@ -69,6 +69,16 @@ func (l *PreemptiveLimit) getAmounts() (active, preempted int) {
 	return l.total, l.preemptedTotal
 }
 
+// getLargestUsage returns the amount and the number of reservations of the client that has the most.
+func (l *PreemptiveLimit) getLargestUsage() (amount, reservationCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.ranking) == 0 {
+		return 0, 0
+	}
+	return l.ranking[0].total, l.ranking[0].reservations.Len()
+}
+
 // increaseAmount reports whether there was capacity for increment.
 func (r *ClientReservation) increaseAmount(increment int) (isGranted bool) {
 	l := r.limit

@@ -101,6 +101,65 @@ func TestIdleConnectionsOfOtherClientsYieldTheirMemoryBeforeBusyOnes(t *testing.
 	})
 }
 
+// KB1861: the connections of the tills are the largest class, and one client within its own limit exceeds the total.
+func TestRequestsOfALargerClientYieldBeforeBusyConnections(t *testing.T) {
+	const tillCount, requestCount = 180, 400
+	for name, sendRequest := range map[string]func(*testing.T, *frameClient){
+		"waits for a sale": func(t *testing.T, client *frameClient) { client.sendRequest(t, "GET", heldSalePath) },
+		"submissions":      func(t *testing.T, client *frameClient) { client.sendHeldSubmission(t) },
+		"missing bodies":   func(t *testing.T, client *frameClient) { client.sendRequest(t, "POST", submitPath) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newSmallTotalFixture()
+				server := f.servePipes(t, 10_000)
+				var tills []*frameClient
+				for index := range ClientIndex(tillCount) {
+					tills = append(tills, server.connectFrameClient(index, 1<<16))
+					tills[index].sendRequest(t, "GET", heldSalePath)
+				}
+				time.Sleep(minUnusedDuration)
+				largeClient := server.connectFrameClient(tillCount, 1<<16)
+				for range requestCount {
+					sendRequest(t, largeClient)
+					synctest.Wait()
+				}
+				for _, till := range tills {
+					require.NoError(t, till.framer.WritePing(false, [8]byte{}))
+					require.Equal(t, 1, till.countOpenStreams())
+				}
+				require.Less(t, largeClient.countOpenStreams(), requestCount)
+				require.InDelta(t, f.clientMemory.maxTotalBytes, f.GetClientMemoryBytes(), openQueryBytes)
+				time.Sleep(2 * idleTimeout)
+			})
+		})
+	}
+}
+
+// KB1861: the last input of such a till is as old as its wait was long.
+func TestConnectionBetweenTwoWaitsIsInUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newSmallTotalFixture().servePipes(t, 10_000)
+		var tills []*frameClient
+		for index := range ClientIndex(200) {
+			tills = append(tills, server.connectFrameClient(index, 1<<16))
+			tills[index].sendRequest(t, "GET", heldSalePath)
+		}
+		time.Sleep(31 * time.Second)
+		largeClient := server.connectFrameClient(200, 1<<16)
+		for range 400 {
+			largeClient.sendRequest(t, "GET", heldSalePath)
+			synctest.Wait()
+		}
+		for _, till := range tills {
+			require.NoError(t, till.framer.WritePing(false, [8]byte{}))
+			require.Zero(t, till.countOpenStreams())
+		}
+		require.Less(t, largeClient.countOpenStreams(), 400)
+		time.Sleep(2 * idleTimeout)
+	})
+}
+
 // The estimates cover the live memory. The manual's host has 1.7 GiB free, which must also hold the fixed limits and the collector's headroom.
 func TestDefaultTotalMemoryFitsTheSmallestHost(t *testing.T) {
 	fixedBytes := maxPaymentMemoryBytes + maxQueryMemoryBytes + 2*maxHeaderMemoryBytes
