@@ -217,6 +217,8 @@ func (c *Config) Validate() error {
 	requireRange("api.queries_per_second", c.API.QueriesPerSecond, 1, maxLimit)
 	requireRange("api.max_client_memory_mib", c.API.MaxClientMemoryMiB, 8, 1<<20)
 	requireRange("api.max_total_client_memory_mib", c.API.MaxTotalClientMemoryMiB, 8, 1<<20)
+	require(c.API.MaxTotalClientMemoryMiB >= c.API.MaxClientMemoryMiB || c.API.ClientSharePercent == 100,
+		"api.max_total_client_memory_mib", c.API.MaxTotalClientMemoryMiB, fmt.Sprintf("at least api.max_client_memory_mib, which is %d", c.API.MaxClientMemoryMiB))
 	requireRange("api.client_share_percent", c.API.ClientSharePercent, 1, 100)
 	for _, prefix := range c.API.TrustedProxies {
 		require(prefix.IsValid(), "api.trusted_proxies", prefix.String(), "a prefix such as 127.0.0.1/32")

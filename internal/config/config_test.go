@@ -53,6 +53,20 @@ func TestDecodeNamesTheInvalidKey(t *testing.T) {
 	}
 }
 
+// KB1862.
+func TestClientMemoryMustFitInTheTotal(t *testing.T) {
+	const raisedLimit = "[api]\nmax_client_memory_mib = 2048\n"
+	const expected = "api.max_total_client_memory_mib is 1024, expected at least api.max_client_memory_mib, which is 2048"
+	if _, err := Decode([]byte(raisedLimit)); err == nil || err.Error() != expected {
+		t.Errorf("Decode returned %v, expected %q", err, expected)
+	}
+	for _, line := range []string{"max_total_client_memory_mib = 2048", "client_share_percent = 100"} {
+		if _, err := Decode([]byte(raisedLimit + line)); err != nil {
+			t.Errorf("with %s, Decode returned %v", line, err)
+		}
+	}
+}
+
 func TestLoadResolvesRelativePaths(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, FileName)

@@ -1,0 +1,11 @@
+# KB1862: the total memory limit silently lowers a raised limit of one client
+
+**Found by** a model tester, by reading. A configuration of the previous release with `api.max_client_memory_mib` above 1,024 got the new default of `api.max_total_client_memory_mib` without a message.
+
+**Cause.** `Config.Validate` did not compare the two.
+
+**Fix.** A total below the limit of one client is an error that names both keys and values, unless `client_share_percent` is 100, where neither applies.
+
+**Cost.** Such a validator does not start until its operator sets the total. Only the operator knows how much memory the host has.
+
+**Test.** `TestClientMemoryMustFitInTheTotal`.
