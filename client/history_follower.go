@@ -25,6 +25,7 @@ var ErrHistoryReplaced = errors.New("the network has replaced checkpoints that w
 // It uses the gateways in archive mode in turn, and outlasts their outages. It returns the error of ctx or of handleHistory, ErrHistoryReplaced,
 // or the failures of all gateways. That is if each has refused the request or sent a false proof twice in a row,
 // or if an archive has denied the access twice in a row and no gateway has accepted it since.
+// The denial of an archive that is behind the follower's checkpoint counts as an outage.
 func (c *Client) FollowPayments(ctx context.Context, access ReadAccess, afterNumber uint64, handleHistory func(*History) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -44,7 +45,7 @@ func (c *Client) FollowPayments(ctx context.Context, access ReadAccess, afterNum
 	for ctx.Err() == nil {
 		startNumber := afterNumber
 		for index, gateway := range c.config.Gateways {
-			archive, _, err := c.openArchive(ctx, gateway, access)
+			archive, coverage, err := c.openArchive(ctx, gateway, access)
 			if err == nil {
 				err = archive.Follow(ctx, c.getChain, access.address, afterNumber, func(history *History) error {
 					failures.recordSuccess(index)
@@ -53,6 +54,7 @@ func (c *Client) FollowPayments(ctx context.Context, access ReadAccess, afterNum
 					}
 					return context.Cause(ctx)
 				})
+				err = discountStaleDenial(err, coverage, afterNumber)
 			}
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
@@ -120,6 +122,18 @@ func (f archiveFailures) joinErrors() error {
 		errs = append(errs, failure.err)
 	}
 	return errors.Join(errs...)
+}
+
+// discountStaleDenial turns the denial of an archive that has not reached afterNumber into a temporary failure.
+func discountStaleDenial(err error, coverage *statement.Coverage, afterNumber uint64) error {
+	var newestNumber uint64
+	for _, covered := range coverage.Ranges {
+		newestNumber = max(newestNumber, covered.LastCheckpoint)
+	}
+	if !isAccessDenied(err) || newestNumber >= afterNumber {
+		return err
+	}
+	return fmt.Errorf("the archive is behind checkpoint %d, and can lack a replacement of the key: %s", afterNumber, err.Error())
 }
 
 func isAccessDenied(err error) bool { return findProblem(err).Status == http.StatusUnauthorized }

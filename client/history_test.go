@@ -251,6 +251,26 @@ func TestFollowerReportsADeniedAccessWhileAGatewayIsDown(t *testing.T) {
 	require.ErrorContains(t, err, "status 401")
 }
 
+// KB1860: the archive covers checkpoints 1 to 3, and so can lack a replacement of the key by checkpoint 4.
+func TestDenialOfALaggingArchiveEndsNoFollower(t *testing.T) {
+	f := newArchiveFixture(t, storagetest.Options{PaymentCount: 8}, 4)
+	f.server.SetArchive(f.archive, "another token")
+	for afterNumber, isLagging := range map[uint64]bool{3: false, 4: true} {
+		ctx, cancel := context.WithCancel(t.Context())
+		c, failureCount := f.createClient(f.startGateway(f.server)), 0
+		c.config.OnFollowFailure = func(err error) {
+			require.ErrorContains(t, err, "status 401")
+			if failureCount++; failureCount > lastingFailureCount {
+				cancel()
+			}
+		}
+		err := c.FollowPayments(ctx, newOperatorAccess(f.chain.State.GetKey(0)), afterNumber, nil)
+		cancel()
+		require.Equal(t, isLagging, errors.Is(err, context.Canceled), "after checkpoint %d: %v", afterNumber, err)
+		require.Equal(t, !isLagging, isAccessDenied(err))
+	}
+}
+
 func TestRefutedDenialEndsNoFollowerDuringAnOutage(t *testing.T) {
 	failures, denial := make(archiveFailures, 2), &statement.ResponseError{Problem: payment.Problem{Status: http.StatusUnauthorized}}
 	failures[0].recordFailure(denial, 0)

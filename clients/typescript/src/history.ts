@@ -6,6 +6,7 @@ import { requireThat } from "./reader.js";
 import type { Updater } from "./updates.js";
 
 export const MAX_HISTORY_COUNT = 1000;
+export const ACCESS_DENIED_MESSAGE = "HTTP 401 unauthorized";
 const MAX_MESSAGE_LENGTH = 6 << 20;
 const STREAM_LIFETIME_MILLIS = 300_000;
 /** This much of a message restarts the timeout of a stream, until the message has taken STREAM_LIFETIME_MILLIS. */
@@ -87,8 +88,11 @@ export class ArchiveReader {
 
   /** Yields the consecutive histories after afterNumber until the stream ends. */
   async *readStream(afterNumber: number): AsyncGenerator<History> {
-    await this.#fetchRanges();
-    let opening = await this.#fetchRoute<BalanceProof>(`balances/${afterNumber}`);
+    const newestNumber = (await this.#fetchRanges()).at(-1)?.last_checkpoint ?? 0;
+    let opening = await this.#fetchRoute<BalanceProof>(`balances/${afterNumber}`).catch((error: Error) => {
+      if (error.message !== ACCESS_DENIED_MESSAGE || newestNumber >= afterNumber) throw error;
+      throw new Error(`the archive is behind checkpoint ${afterNumber}, and can lack a replacement of the key: ${error.message}`);
+    });
     const readEvent = await this.#openRoute<Page>(`events?from=${afterNumber + 1}`, "data:");
     const readNextPage = async () => (await readEvent()) ?? Promise.reject(new Error("the stream has ended within a range"));
     for (const endMillis = performance.now() + STREAM_LIFETIME_MILLIS; performance.now() < endMillis; ) {

@@ -1,5 +1,5 @@
 // Follows the payments of an account through several archives. client/history_follower.go does the same.
-import { ArchiveReader } from "./history.js";
+import { ACCESS_DENIED_MESSAGE, ArchiveReader } from "./history.js";
 import type { History } from "./history_proof.js";
 import { runWithTimeout, waitMillis } from "./http.js";
 import type { ReadAccess } from "./read_access.js";
@@ -39,7 +39,7 @@ class ArchiveFailure {
   }
 
   get isAccessDenied(): boolean {
-    return this.error?.message === "HTTP 401 unauthorized" && !this.#isDenialRefuted;
+    return this.error?.message === ACCESS_DENIED_MESSAGE && !this.#isDenialRefuted;
   }
 
   /** Restarts the count after a change of the validators, which fails a verification until the next request has fetched it. */

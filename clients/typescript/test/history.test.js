@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ArchiveReader } from "../dist/history.js";
+import { followHistory } from "../dist/history_follower.js";
 import { Client, HistoryReplacedError } from "../dist/index.js";
 import { network } from "./fixture.js";
 
@@ -37,6 +38,15 @@ test("a denial that another archive has refuted ends no follower during an outag
   const onFailure = ({ message }) => messages.push(message) === 3 && stop.abort();
   await followResults(context, [ARCHIVE, OTHER], getResult, () => {}, { signal: stop.signal, onFailure });
   assert.match(messages[2], /unauthorized.*fetch failed|fetch failed.*unauthorized/);
+});
+
+test("the denial of a lagging archive ends no follower (KB1860)", async (context) => {
+  context.mock.method(globalThis, "fetch", async () => Response.json({ code: "unauthorized" }, { status: 401 }));
+  const [stop, messages] = [new AbortController(), []];
+  const onFailure = ({ message }) => messages.push(message) === 3 && stop.abort();
+  await followHistory(updater, [ARCHIVE], access, 10, assert.fail, { signal: stop.signal, onFailure });
+  assert.match(messages[2], /behind checkpoint 10.*unauthorized/);
+  await assert.rejects(followHistory(updater, [ARCHIVE], access, 9, assert.fail, {}), /invalid: HTTP 401 unauthorized/);
 });
 
 test("a page without an earlier payment starts with its range (KB1525)", async (context) => {

@@ -2,6 +2,7 @@ import { verifyHistory } from "./history_proof.js";
 import { sanitizeCode } from "./http.js";
 import { requireThat } from "./reader.js";
 export const MAX_HISTORY_COUNT = 1000;
+export const ACCESS_DENIED_MESSAGE = "HTTP 401 unauthorized";
 const MAX_MESSAGE_LENGTH = 6 << 20;
 const STREAM_LIFETIME_MILLIS = 300_000;
 const MIN_PROGRESS_LENGTH = 64 << 10;
@@ -81,8 +82,12 @@ export class ArchiveReader {
         return history;
     }
     async *readStream(afterNumber) {
-        await this.#fetchRanges();
-        let opening = await this.#fetchRoute(`balances/${afterNumber}`);
+        const newestNumber = (await this.#fetchRanges()).at(-1)?.last_checkpoint ?? 0;
+        let opening = await this.#fetchRoute(`balances/${afterNumber}`).catch((error) => {
+            if (error.message !== ACCESS_DENIED_MESSAGE || newestNumber >= afterNumber)
+                throw error;
+            throw new Error(`the archive is behind checkpoint ${afterNumber}, and can lack a replacement of the key: ${error.message}`);
+        });
         const readEvent = await this.#openRoute(`events?from=${afterNumber + 1}`, "data:");
         const readNextPage = async () => (await readEvent()) ?? Promise.reject(new Error("the stream has ended within a range"));
         for (const endMillis = performance.now() + STREAM_LIFETIME_MILLIS; performance.now() < endMillis;) {

@@ -1,4 +1,4 @@
-import { ArchiveReader } from "./history.js";
+import { ACCESS_DENIED_MESSAGE, ArchiveReader } from "./history.js";
 import { runWithTimeout, waitMillis } from "./http.js";
 const REQUEST_TIMEOUT_MILLIS = 30_000;
 const RETRY_DELAY_MILLIS = 1000;
@@ -20,7 +20,7 @@ class ArchiveFailure {
         return this.#lastingCount >= LASTING_FAILURE_COUNT;
     }
     get isAccessDenied() {
-        return this.error?.message === "HTTP 401 unauthorized" && !this.#isDenialRefuted;
+        return this.error?.message === ACCESS_DENIED_MESSAGE && !this.#isDenialRefuted;
     }
     recordFailure(error, configurationNumber) {
         const isLasting = error instanceof RangeError || LASTING_CODE_PATTERN.test(error?.message ?? "");
