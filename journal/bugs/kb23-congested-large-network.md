@@ -55,4 +55,53 @@ With those changes and the [egress scheduler](../egress.md), the test of old bun
 
 ## At a868e053
 
-2,000 validators still congest, and 512 do in a cut or after an overload. [The final check at full size](../full-scale.md#the-final-check-at-full-size) has the sequence, and the two changes that are left to try.
+2,000 validators still congest, and 512 do in a cut or after an overload. [The final check at full size](../full-scale.md#the-final-check-at-full-size) has the sequence.
+
+## The windows
+
+A model tester found the collapse with 20 simulated validators: a silent fifth, hosts of very different speeds, 1,000 checkouts/s, and a cut of 30% for 10 s. The quorum needs a host that is nearly saturated.
+
+**Cause.** Nothing bounded the entries without an outcome up to 128 validators, or in a stall. Admission did not count a payment with an entry, and did not see slow hosts that were under a third of the sample.
+
+**Fix.** It changes no message and no safety rule. The rules are in [limits.md](../../docs/reference/limits.md#admission) and `fastpath/window.go`.
+
+| Part | Reason |
+|---|---|
+| A lane holds as many unsettled entries as it has settled in the last 1 to 3 s | It replaces the fixed window and the decision delay of large networks |
+| The short duration needs stated saturation | A slow disk or a long route would otherwise shrink the windows, which relieves neither |
+| The least window omits a frozen epoch | Without new batches in the open epoch, no decision ended a stall |
+| Full windows count as full lanes | Gateways then limit admission, and retry in the same lane |
+| A queue far above the limit keeps the base limit | The base fell to 2 in each stall, and then needed seconds to rise |
+| In full lanes, hedges and late retries get 3/8 of the limit, and late waits share a tick's datagrams | Late payments displaced new ones, and each sent its own datagrams to all attestors |
+| Receivers relay no lane that is far above the median lane | A faulty batcher ignores its window |
+
+**Results,** with unchanged simulator costs. Each is a single run unless it has a count. "In time" means that at most 1% of the payments from 10 to 20 s after the fault took over 2 s.
+
+| Run | dce93572 | With the windows |
+|---|---|---|
+| That simulation, seeds 1 to 3 | Seeds 2 and 3 never recover | Seeds 1 and 2 in time. **Seed 3 has 3% late** |
+| Seeds 31 to 40, which no choice used, with the fault from second 4. A cut; a pause; twice the load; a cut with `mixed` liars | None of 6 that were run is in time, and 4 stay congested. Peaks of 11,000 to 20,000 pending entries | **7, 8, 6 and 6 of 10 in time.** The misses have 1 to 45% late. The same 6 have peaks of 3,300 to 6,600, and the highest of all is 13,700 |
+| 130 validators, seed 2 | The goodput ends at 38% | **Under 2 s after 16 s** |
+| `--reduced --faulty flood --seed 3 --slowdown 1.8 --seconds 14 --timeout 5s`, with 30% paused for 4 s | 42,236 of 209,454 final. Up to 118,402 pending entries, and 52,256 at 5 s after the load | 85,429 final. Up to 44,456, and 51 |
+| `--reduced --faulty mixed --seed 2` without a fault, with a least window of 1,024 | p99 1,984 ms | 1,986 ms |
+| 20 processes on 4 busy cores, 2,800 checkouts/s, 6 of them stopped for 90% of 15 s | Under 2 s after 21 s | 16 to 27 s in three runs. With the fix of [KB1700](kb1700-waits-end-at-silent-gateways.md), **12, 12, 14 and 19 s** |
+| 5 processes on one core, 15,000 payments/s, two runs each | 1,600 to 2,550 final/s | 1,470 to 2,780 |
+
+**What remains.**
+
+- After a fault, 8 s of payments still wait at their terminals. They drain at the spare capacity, and new payments share their delay. In the simulator, the requests of tills during a cut also leave slow hosts with 10 to 20 s of work.
+- With lying batchers, over a third of the entries can be duplicates, and checkpoints that take 6 to 10 s replace those batchers late.
+- A late wait still asks each attestor with a message of its own: real validators received up to 3,400 a second instead of 80.
+- A model tester offered 3.6 times the capacity to 10 processes whose quorum needs a saturated host. With a least window of 1,024, the goodput was 0 to 328 of 500 a second, against 0 to 2 before. By reading, each burst of settlements grants as many credits at once, and the admission limit then jumps.
+- Voids take no credits. `sustained-processors` was not run, because it needs 10 cores. Whether these loops caused the collapse of 2,000 validators is unconfirmed.
+
+| Tried on 6 to 12 simulated cases, and not kept | Result |
+|---|---|
+| No low priority for 4 s after full windows | Worse in 5 of 7 cases |
+| The decision delay as a second signal; no demotion of a gateway for status 429; no second entries or interim steps after full windows; no packing by a batcher with a backlog of verifications; avoiding an overtaken lane while the lanes are full | No difference beyond that between seeds |
+| The SDK's pacing of status 503 in the simulator's tills, which lack it | The same |
+| A least window of 1,024 | Similar with 20 validators. With 130, 4 and 16% were late, against 0.2 and 1.9% with 2,560 |
+
+**Cost.** A network whose decisions take over 3 s carries only 2,048 payments at a time. A fifth can shorten the windows to the time of a decision plus 800 ms.
+
+**Tests.** `TestSlowHostsRecoverFromAPartition`, `TestBatcherWaitsForItsUnsettledEntriesAtAnySizeAndInAStall`, `TestFullWindowsLimitTheAdmissionBehindAnyNumberOfEntries`. Expected failure: `TestSlowHostsAlwaysRecoverInThePromisedTime`.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lab/history"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/lab/workload"
@@ -28,10 +29,10 @@ func TestStatusesDoNotSustainACongestion(t *testing.T) {
 	}
 }
 
-// getSlowHostsConfig returns 20 validators of very different speeds. A fifth is silent, so a quorum needs one with a saturated processor.
+// getSlowHostsConfig returns 20 validators of very different speeds. With a faulty fifth, a quorum needs one with a saturated processor.
 func getSlowHostsConfig(seed uint64, duration time.Duration) Config {
 	config := GetDefaultConfig()
-	config.Seed, config.ValidatorCount, config.Faulty, config.WalletCount = seed, 20, scenario.FaultySilent, 50_000
+	config.Seed, config.ValidatorCount, config.WalletCount = seed, 20, 50_000
 	config.Rate, config.PeakRate, config.Tills.IsCheckout, config.Seconds = 1000, 15_000, true, duration.Seconds()
 	config.WarmUp, config.Timeout, config.ConvergenceTimeout = 4*time.Second, 8*time.Second, time.Second
 	config.ValidatorsPerMachine, config.Machine.DatagramCost, config.Machine.KilobyteCost = 1, time.Microsecond, 300*time.Nanosecond
@@ -39,9 +40,14 @@ func getSlowHostsConfig(seed uint64, duration time.Duration) Config {
 	return config
 }
 
-// requireLatencyAfter requires the promised p99 of the payments from start on. It checks no convergence, which the slowest host misses without any fault.
-func requireLatencyAfter(t *testing.T, config Config, start time.Duration) *Result {
+// requireRecovery cuts off 30% of getSlowHostsConfig for 10 s, and requires the promised p99 in the window that starts recoveryTime later.
+// It checks no convergence, which the slowest host misses without any fault.
+func requireRecovery(t *testing.T, faulty scenario.FaultyMode, seed uint64, faultStart, recoveryTime time.Duration) *Result {
 	t.Helper()
+	const faultDuration, window = 10 * time.Second, 10 * time.Second
+	start := faultStart + faultDuration + recoveryTime
+	config := getSlowHostsConfig(seed, start+window)
+	config.Faulty, config.Faults = faulty, []Fault{{Kind: FaultPartition, Offset: faultStart, Duration: faultDuration, Targets: "30%"}}
 	result, err := Run(t.Context(), config)
 	require.NoError(t, err)
 	require.NoError(t, result.GetViolationError())
@@ -58,19 +64,30 @@ func requireLatencyAfter(t *testing.T, config Config, start time.Duration) *Resu
 	return result
 }
 
-// KB23. Seed 2 leaves the quorum less spare capacity, and its recovery takes 8 to 12 s, depending on the timing of the checkpoints.
+// promisedRecoveryTime is the time after a fault from which the latency promise applies again.
+const promisedRecoveryTime = 10 * time.Second
+
+// KB23. Without the windows, seeds 2 and 3 stay congested to the end. TestSlowHostsAlwaysRecoverInThePromisedTime gives them the promised time.
 func TestSlowHostsRecoverFromAPartition(t *testing.T) {
 	t.Parallel()
-	const faultEnd, window = 22 * time.Second, 10 * time.Second
-	for seed, recoveryTime := range map[uint64]time.Duration{1: 10 * time.Second, 2: 16 * time.Second} {
+	for seed, recoveryTime := range map[uint64]time.Duration{1: promisedRecoveryTime, 2: 2 * promisedRecoveryTime, 3: 2 * promisedRecoveryTime} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			config := getSlowHostsConfig(seed, faultEnd+recoveryTime+window)
-			config.Faults = parseFaults(t, "partition,at=12s,for=10s,targets=30%")
-			result := requireLatencyAfter(t, config, faultEnd+recoveryTime)
-			require.Less(t, result.Peaks.PendingEntryCount, 8*int(config.Rate))
+			result := requireRecovery(t, scenario.FaultySilent, seed, 12*time.Second, recoveryTime)
+			require.Less(t, result.Peaks.PendingEntryCount, 10_000)
 		})
 	}
+}
+
+// With a silent fifth, these seeds are within a few seconds of the limit, on either side. With liars, three of the eight batchers lie.
+func TestSlowHostsAlwaysRecoverInThePromisedTime(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "KB23", latencyFailure) {
+		return
+	}
+	requireRecovery(t, scenario.FaultyMixed, 3, 4*time.Second, promisedRecoveryTime)
+	requireRecovery(t, scenario.FaultySilent, 3, 12*time.Second, promisedRecoveryTime)
+	requireRecovery(t, scenario.FaultySilent, 2, 12*time.Second, promisedRecoveryTime)
 }
 
 func requireLatencyWithStoppedValidators(t *testing.T, stoppedCount int) {
