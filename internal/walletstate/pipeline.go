@@ -35,8 +35,11 @@ type pipeline struct {
 	// inFlight holds the unresolved exact payments that Send has signed, until one of their tasks ends without an outcome.
 	inFlight     map[*entry]struct{}
 	waitingCalls map[CallID]struct{}
-	// unfundedFenceCount counts the fences that were refused for insufficient funds. Their voids open nothing, because two files can sign the same one.
-	unfundedFenceCount int
+	// fenceCount counts the signed fences.
+	fenceCount int
+	// unfundedFenceNumber is the fenceCount of the latest fence that was refused for insufficient funds.
+	// Its void opens nothing, because two files can sign the same one.
+	unfundedFenceNumber int
 }
 
 func (p *pipeline) closeIfIdle() {
@@ -73,6 +76,7 @@ func (p *purchase) sendFence(m *Machine, sequence uint64) Reply {
 		return Reply{IsDone: true, Failure: FailureSigner, SignerError: err}
 	}
 	m.pipeline.state, m.pipeline.fence, m.pipeline.inFlight[fence] = pipelineFencing, fence, struct{}{}
+	m.pipeline.fenceCount++
 	m.startBackgroundTask(fence, TaskSubmit)
 	return p.awaitPipeline(m)
 }

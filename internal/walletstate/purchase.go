@@ -39,8 +39,8 @@ type purchase struct {
 	search            amountSearch
 	// initialProofCount is accountQueries.currentProofCount at the start of the call.
 	initialProofCount int
-	// initialUnfundedCount is pipeline.unfundedFenceCount at the start of the call.
-	initialUnfundedCount int
+	// initialFenceCount is pipeline.fenceCount at the start of the call. A deposit can have followed the refusal of those fences.
+	initialFenceCount int
 }
 
 func (p *purchase) isRanged() bool { return p.Request.LastEpoch != 0 }
@@ -50,7 +50,7 @@ func (p *purchase) getExpiry(m *Machine) uint64 {
 }
 
 func (e StartPurchase) applyTo(m *Machine) {
-	current, key := &purchase{StartPurchase: e, initialProofCount: m.account.currentProofCount, initialUnfundedCount: m.pipeline.unfundedFenceCount}, GetSaleKey(e.Request)
+	current, key := &purchase{StartPurchase: e, initialProofCount: m.account.currentProofCount, initialFenceCount: m.pipeline.fenceCount}, GetSaleKey(e.Request)
 	if m.sales[key] == nil && e.Indexed != nil {
 		m.setRecord(m.addEntry(e.Indexed), *e.Indexed)
 	}
@@ -211,7 +211,7 @@ func (p *purchase) signNewPayment(m *Machine) Reply {
 		return m.awaitCancellations(uncancelled)
 	case reservedCount >= MaxPendingCount:
 		return Reply{IsDone: true, Failure: FailureFull}
-	case p.reliesOnFile() && !p.IsHandOver && m.pipeline.unfundedFenceCount > p.initialUnfundedCount: // No amount is below that of a fence.
+	case p.reliesOnFile() && !p.IsHandOver && m.pipeline.unfundedFenceNumber > p.initialFenceCount: // No amount is below that of a fence.
 		return Reply{IsDone: true, Failure: FailureUnfunded}
 	case p.needsFence(m, reservedCount):
 		return p.sendFence(m, sequence)

@@ -145,7 +145,7 @@ func (m *Machine) recordOutcome(subject *entry, outcome *PaymentTaskEnded) {
 	record.Epoch, record.Reason, record.PaidAtMillis = outcome.Epoch, outcome.Reason, outcome.PaidAtMillis
 	m.counters.HighestEpoch = max(m.counters.HighestEpoch, outcome.Epoch)
 	if outcome.IsUnfunded && subject == m.pipeline.fence {
-		m.pipeline.unfundedFenceCount++
+		m.pipeline.unfundedFenceNumber = m.pipeline.fenceCount
 	}
 	record.IsVoidUnknown = wasPending && outcome.Status == payment.StatusRefused
 	if wasPending && outcome.Status == payment.StatusFinal {

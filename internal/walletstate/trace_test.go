@@ -171,6 +171,7 @@ func TestWriteTraces(t *testing.T) {
 		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runUnansweredSearch()
 		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runListWithSlowClock()
 		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runListOfEmptyAccount()
+		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runDepositAfterUnfundedFence()
 		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runResumptionWithReplacementKey()
 	}
 	newModel(t, modelCase{1, false}, 0, json.NewEncoder(output)).runRestoreWithWideGap()

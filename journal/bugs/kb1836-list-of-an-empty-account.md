@@ -4,7 +4,7 @@
 
 **Cause.** A refused fence opens no pipeline, so each row waited for a refused fence and for its own refusal.
 
-**Fix.** If a fence is refused for insufficient funds, the calls that have started by then and need the pipeline sign nothing, and are declined with `insufficient_funds`. Its void cannot open the pipeline, because two files can sign the same void.
+**Fix.** If a fence is refused for insufficient funds, the calls that started before it was signed ([KB1870](kb1870-funded-call-declined.md)) and need the pipeline sign nothing, and are declined with `insufficient_funds`. Its void cannot open the pipeline, because two files can sign the same void.
 
 **Cost.** A deposit during such a list does not help its waiting rows. A repeat pays them.
 

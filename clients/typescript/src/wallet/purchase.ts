@@ -14,7 +14,7 @@ export class Purchase {
   readonly #preparation: Preparation;
   /** The payment of the request that was refused or had expired when the call began, or that has lost its coin. */
   #replaceable: Entry | undefined;
-  readonly #initialUnfundedCount: number;
+  readonly #initialFenceCount: number;
   #submitted: Entry | undefined;
   /** What the call waits for after its preparation: the tasks of #submitted, and then the proof that another payment has spent its coin. */
   #awaited: "outcome" | "conflict" | undefined;
@@ -25,7 +25,7 @@ export class Purchase {
   #search: "running" | "unanswered" | "unpaid" | "paid" | undefined;
 
   constructor(private readonly m: WalletState, private readonly start: StartPurchase) {
-    [this.#preparation, this.#initialUnfundedCount] = [new Preparation(m, start), m.pipeline.unfundedFenceCount];
+    [this.#preparation, this.#initialFenceCount] = [new Preparation(m, start), m.pipeline.fenceCount];
     const [sale, { pipeline }] = [m.sales.get(this.#preparation.saleKey), m];
     if (sale && (sale.record.state === "refused" || isExpired(m.nowMillis, sale.expiresAt))) this.#replaceable = sale;
     if (pipeline.inFlight.size + pipeline.waitingCalls.size === 0) pipeline.state = "closed";
@@ -159,7 +159,7 @@ export class Purchase {
     const [uncancelled, reservedCount] = [this.#listUncancelled(), sequence - Math.max(counters.spentCount, counters.assumedCount)];
     if (uncancelled.length > 0) return m.findWait((open) => uncancelled.includes(open)) ?? failCall("submissionUnconfirmed", { uncancelled: uncancelled.map(({ record }) => record) });
     if (reservedCount >= MAX_PENDING_COUNT) return failCall("full");
-    if (reliesOnWallet && !isHandOver && pipeline.unfundedFenceCount > this.#initialUnfundedCount) return failCall("unfunded"); // No amount is below that of a fence.
+    if (reliesOnWallet && !isHandOver && pipeline.unfundedFenceNumber > this.#initialFenceCount) return failCall("unfunded"); // No amount is below that of a fence.
     if (pipeline.state === "ready" && reliesOnWallet && !isHandOver && (reservedCount > 0 || pipeline.waitingCalls.size + 1 >= MIN_FENCE_CALL_COUNT)) return this.#sendFence(sequence);
     if (pipeline.state !== "open" && reliesOnWallet && ((reservedCount > 0 && !isHandOver) || (hasUnexplainedSpend && m.hasTaskUpTo(counters.spentCount - 1)))) return this.#awaitPipeline();
     const yieldsToPipeline = isRanged && !isHandOver && pipeline.waitingCalls.size > 0 && pipeline.inFlight.size === 0 && preparation.earlierDeadlineMillis > m.nowMillis;
@@ -182,6 +182,7 @@ export class Purchase {
       return failCall("signer", { signerError });
     }
     pipeline.state = "fencing";
+    pipeline.fenceCount++;
     pipeline.inFlight.add(pipeline.fence);
     startBackgroundTask(m, pipeline.fence, "submit");
     return this.#awaitPipeline();

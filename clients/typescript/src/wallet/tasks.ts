@@ -178,7 +178,7 @@ async function recordOutcome(m: WalletState, entry: Entry, { status, isVerified,
   const wasPending = entry.isPending;
   if (entry.record.isVerified || (getStatus(entry.record) === status && !isVerified)) return;
   m.counters.highestEpoch = Math.max(m.counters.highestEpoch, epoch);
-  if (isUnfunded && entry === m.pipeline.fence) m.pipeline.unfundedFenceCount++;
+  if (isUnfunded && entry === m.pipeline.fence) m.pipeline.unfundedFenceNumber = m.pipeline.fenceCount;
   if (wasPending && status === "final") {
     m.countOwnSpend(entry.minSequence);
     if (!entry.isRanged && !entry.isHandedOver) m.account.readDueMillis = m.nowMillis + DEFAULT_LIFETIME_MILLIS;

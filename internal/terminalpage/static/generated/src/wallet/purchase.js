@@ -10,7 +10,7 @@ export class Purchase {
     start;
     #preparation;
     #replaceable;
-    #initialUnfundedCount;
+    #initialFenceCount;
     #submitted;
     #awaited;
     #isNew = false;
@@ -20,7 +20,7 @@ export class Purchase {
     constructor(m, start) {
         this.m = m;
         this.start = start;
-        [this.#preparation, this.#initialUnfundedCount] = [new Preparation(m, start), m.pipeline.unfundedFenceCount];
+        [this.#preparation, this.#initialFenceCount] = [new Preparation(m, start), m.pipeline.fenceCount];
         const [sale, { pipeline }] = [m.sales.get(this.#preparation.saleKey), m];
         if (sale && (sale.record.state === "refused" || isExpired(m.nowMillis, sale.expiresAt)))
             this.#replaceable = sale;
@@ -169,7 +169,7 @@ export class Purchase {
             return m.findWait((open) => uncancelled.includes(open)) ?? failCall("submissionUnconfirmed", { uncancelled: uncancelled.map(({ record }) => record) });
         if (reservedCount >= MAX_PENDING_COUNT)
             return failCall("full");
-        if (reliesOnWallet && !isHandOver && pipeline.unfundedFenceCount > this.#initialUnfundedCount)
+        if (reliesOnWallet && !isHandOver && pipeline.unfundedFenceNumber > this.#initialFenceCount)
             return failCall("unfunded");
         if (pipeline.state === "ready" && reliesOnWallet && !isHandOver && (reservedCount > 0 || pipeline.waitingCalls.size + 1 >= MIN_FENCE_CALL_COUNT))
             return this.#sendFence(sequence);
@@ -194,6 +194,7 @@ export class Purchase {
             return failCall("signer", { signerError });
         }
         pipeline.state = "fencing";
+        pipeline.fenceCount++;
         pipeline.inFlight.add(pipeline.fence);
         startBackgroundTask(m, pipeline.fence, "submit");
         return this.#awaitPipeline();

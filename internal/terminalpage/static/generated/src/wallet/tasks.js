@@ -181,7 +181,7 @@ async function recordOutcome(m, entry, { status, isVerified, epoch, reason, paid
         return;
     m.counters.highestEpoch = Math.max(m.counters.highestEpoch, epoch);
     if (isUnfunded && entry === m.pipeline.fence)
-        m.pipeline.unfundedFenceCount++;
+        m.pipeline.unfundedFenceNumber = m.pipeline.fenceCount;
     if (wasPending && status === "final") {
         m.countOwnSpend(entry.minSequence);
         if (!entry.isRanged && !entry.isHandedOver)
