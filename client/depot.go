@@ -241,8 +241,9 @@ func (d *depot) isProvenFinal(ctx context.Context, signed *payment.Signed) bool 
 	ctx, cancel := context.WithTimeout(ctx, forgottenOutcomeTimeout)
 	defer cancel()
 	reader, id := saleReader{client: d.client, sale: Sale{payee: signed.Payee, amount: signed.Amount, reference: signed.Reference}}, signed.ComputeID(d.network)
+	query := saleQuery{asksForProof: true, hasOtherAmounts: true, limit: payment.MaxSalePayments, soughtID: &id}
 	found, err := awaitFirstValue(queryWithFanout(ctx, d.client, 1, func(gateway string) (*reportedPayment, error) {
-		return reader.findProvenPayment(ctx, gateway, func(claim *reportedPayment) bool { return claim.PaymentID == id })
+		return reader.fetchProvenPayment(ctx, gateway, query, func(claim *reportedPayment) bool { return claim.PaymentID == id })
 	}))
 	return err == nil && found != nil
 }

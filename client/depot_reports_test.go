@@ -89,6 +89,25 @@ func TestSecondJournalReportsTheSamePaymentAsEarlier(t *testing.T) {
 	})
 }
 
+// KB1871. The gateway omits the capture unless payment_id selects it, as it does after payment.MaxSalePayments later ones.
+func TestSecondJournalFindsACaptureBeyondTheNewestOfItsReference(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.requireReserve("reserve", 2000, testTerm)
+		gateway := func(writer http.ResponseWriter, request *http.Request) {
+			if strings.Contains(request.URL.Path, "/sales/") && !request.URL.Query().Has("payment_id") {
+				writeJSON(writer, http.StatusOK, payment.SaleResponse{Payments: []payment.SalePayment{}})
+				return
+			}
+			f.serveGateway(writer, request)
+		}
+		for range 3 { // Some pair is within one epoch, and so signs one payment.
+			fares := []Fare{f.takeFare("reserve", 200)}
+			require.Equal(t, "captured 200", f.captureFares("north", fares))
+			require.Regexp(t, "^(captured_earlier|unattributed) 200", f.captureFares("south", fares, gateway))
+		}
+	})
+}
+
 // KB1824. After a silence, a gateway dates a new payment before its submission.
 func TestRepeatClaimHidesNoFirstCapture(t *testing.T) {
 	runWithReserve(t, func(t *testing.T, f *reserveFixture) {

@@ -6,6 +6,6 @@
 
 **Invariant: only a proof from before its first submission makes a payment that of another journal.** Both SDKs ask one gateway for the sale before they send a capture, and ignore the mark.
 
-**Cost.** One more request for each capture, or up to 5 s if no gateway answers it. If that gateway has not learned of another journal's same payment, or hides it, both journals report it (KB1730).
+**Cost.** One more request for each capture, or up to 10 s if no gateway answers it. If that gateway has not learned of another journal's same payment, or hides it, both journals report it (KB1730).
 
 **Tests:** `TestRepeatClaimHidesNoFirstCapture` and `reserve_faults.test.js`, whose gateway now lists the first journal's capture.

@@ -130,6 +130,16 @@ async function listCapture(journal) {
   return { ...payment, sequence: payment.min_sequence, ...outcome };
 }
 
+test("KB1871: a second journal finds a capture beyond the newest payments of its reference", async (context) => {
+  const [ledger, journal] = [await startLedger(context), createStorage()];
+  const wallet = await ledger.openStorage();
+  await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS);
+  const fares = [await takeFare(wallet, 200n)];
+  assert.equal(await ledger.captureFares(fares, journal), "captured 200");
+  ledger.salesByPaymentId.set([...ledger.finalTimes.keys()].at(-1), { payments: [await listCapture(journal)] });
+  assert.equal(await ledger.captureFares(fares), "captured_earlier 200");
+});
+
 test("KB1824: a gateway's claim of a repeat hides no first capture", async (context) => {
   const ledger = await startLedger(context);
   const wallet = await ledger.openStorage();

@@ -12,9 +12,9 @@ const address = await voltra.computeReserveAddress(reserve);
 export const getNowSeconds = () => Math.floor(Date.now() / 1000);
 export const createRequest = (amount) => ({ payee: operator.address, amount, reference: voltra.createReference() });
 
-/** beforeLock runs once before the next lock, and saleResponse answers each search for a capture. */
+/** beforeLock runs once before the next lock, and saleResponse answers each search for a capture whose payment_id is not in salesByPaymentId. */
 export async function startLedger(context) {
-  const ledger = { balance: 0n, sequence: 0n, registers: new Map(), finalTimes: new Map(), depositCount: 0, addedAgeMillis: 0, saleResponse: { payments: [] } };
+  const ledger = { balance: 0n, sequence: 0n, registers: new Map(), finalTimes: new Map(), depositCount: 0, addedAgeMillis: 0, saleResponse: { payments: [] }, salesByPaymentId: new Map() };
   const applyPayment = ({ amount, expiresAt, ranged: { kind, nonce } }) => {
     const index = kind === "lock" ? DEADLINE_REGISTER : getRegisterIndex(nonce);
     const [value, expiry] = [ledger.registers.get(index) ?? 0n, BigInt(expiresAt)];
@@ -29,7 +29,7 @@ export async function startLedger(context) {
   };
   const [serveProofs, delays] = [new Map(), new Map()];
   const gateways = await startGateways(context, [async (url, request) => {
-    if (url.pathname.includes("/sales/")) return ledger.saleResponse;
+    if (url.pathname.includes("/sales/")) return ledger.salesByPaymentId.get(url.searchParams.get("payment_id")) ?? ledger.saleResponse;
     if (url.pathname.endsWith("/status")) return { network_id: network.id };
     if (request.method === "GET") {
       if (Number(url.searchParams.get("min_checkpoint")) > 7) return [404, { code: "checkpoint_not_found" }];

@@ -132,7 +132,8 @@ class Depot {
     const isSought = ({ payer, amount, expiresAt, ranged }: Payment) =>
       payer === signed.payer && amount === signed.amount && expiresAt === signed.expiresAt && ranged?.nonce === signed.ranged!.nonce && ranged.lastEpoch === signed.ranged!.lastEpoch;
     const sale = { payee: signed.payee, amount: signed.amount, reference: signed.reference };
-    return this.#createReader().queryGateways(async (gateway, signal) => ({ value: (await findProvenPayment(this.call.context, sale, gateway, isSought, signal)) !== undefined, rank: Infinity })).catch(() => false);
+    const soughtId = await computePaymentId(this.#networkId, signed);
+    return this.#createReader().queryGateways(async (gateway, signal) => ({ value: (await findProvenPayment(this.call.context, sale, gateway, isSought, signal, soughtId)) !== undefined, rank: Infinity })).catch(() => false);
   }
 
   /** Runs after all captures. It names the voucher that has each used number, and the owners who have signed one twice. */

@@ -102,7 +102,8 @@ class Depot {
     async #isProvenFinal(signed) {
         const isSought = ({ payer, amount, expiresAt, ranged }) => payer === signed.payer && amount === signed.amount && expiresAt === signed.expiresAt && ranged?.nonce === signed.ranged.nonce && ranged.lastEpoch === signed.ranged.lastEpoch;
         const sale = { payee: signed.payee, amount: signed.amount, reference: signed.reference };
-        return this.#createReader().queryGateways(async (gateway, signal) => ({ value: (await findProvenPayment(this.call.context, sale, gateway, isSought, signal)) !== undefined, rank: Infinity })).catch(() => false);
+        const soughtId = await computePaymentId(this.#networkId, signed);
+        return this.#createReader().queryGateways(async (gateway, signal) => ({ value: (await findProvenPayment(this.call.context, sale, gateway, isSought, signal, soughtId)) !== undefined, rank: Infinity })).catch(() => false);
     }
     async attributeNumbers(items) {
         const signedKeys = new Map();
