@@ -148,6 +148,8 @@ func TestAttestationsNeedACheckpointOfTheLastWeek(t *testing.T) {
 		time.Sleep(trust.CertificatePeriod + time.Second)
 		_, err = f.submitNextPayment(t, c)
 		require.ErrorIs(t, err, ErrTrustExpired)
+		_, err = c.fetchReceipt(t.Context(), c.config.Gateways[0], payment.ID{}, Sale{})
+		require.ErrorIs(t, err, ErrTrustExpired, "before any request")
 	})
 }
 
