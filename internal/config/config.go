@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/netip"
 	"path/filepath"
@@ -154,7 +155,9 @@ func Load(path string) (*Config, error) {
 
 // Decode parses and validates TOML. An unknown key is an error.
 func Decode(encoded []byte) (*Config, error) {
+	const unset = math.MinInt
 	config := GetDefault()
+	config.API.MaxTotalClientMemoryMiB = unset
 	err := toml.NewDecoder(bytes.NewReader(encoded)).DisallowUnknownFields().Decode(config)
 	if missing, isMissing := errors.AsType[*toml.StrictMissingError](err); isMissing {
 		var unknown []error
@@ -170,6 +173,9 @@ func Decode(encoded []byte) (*Config, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if config.API.MaxTotalClientMemoryMiB == unset {
+		config.API.MaxTotalClientMemoryMiB = max(GetDefault().API.MaxTotalClientMemoryMiB, config.API.MaxClientMemoryMiB)
 	}
 	return config, config.Validate()
 }

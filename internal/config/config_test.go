@@ -57,7 +57,10 @@ func TestDecodeNamesTheInvalidKey(t *testing.T) {
 func TestClientMemoryMustFitInTheTotal(t *testing.T) {
 	const raisedLimit = "[api]\nmax_client_memory_mib = 2048\n"
 	const expected = "api.max_total_client_memory_mib is 1024, expected at least api.max_client_memory_mib, which is 2048"
-	if _, err := Decode([]byte(raisedLimit)); err == nil || err.Error() != expected {
+	if config, err := Decode([]byte(raisedLimit)); err != nil || config.API.MaxTotalClientMemoryMiB != 2048 {
+		t.Errorf("without a total, Decode returned the error %v, expected a total of 2048", err)
+	}
+	if _, err := Decode([]byte(raisedLimit + "max_total_client_memory_mib = 1024")); err == nil || err.Error() != expected {
 		t.Errorf("Decode returned %v, expected %q", err, expected)
 	}
 	for _, line := range []string{"max_total_client_memory_mib = 2048", "client_share_percent = 100"} {

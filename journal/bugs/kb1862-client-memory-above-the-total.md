@@ -4,8 +4,8 @@
 
 **Cause.** `Config.Validate` did not compare the two.
 
-**Fix.** A total below the limit of one client is an error that names both keys and values, unless `client_share_percent` is 100, where neither applies.
+**Fix.** Without the key, the total rises to the limit of one client. An explicit total below the limit of one client is an error that names both keys and values, unless `client_share_percent` is 100, where neither applies.
 
-**Cost.** Such a validator does not start until its operator sets the total. Only the operator knows how much memory the host has.
+The first fix had only the error, so such a validator did not start after its upgrade.
 
 **Test.** `TestClientMemoryMustFitInTheTotal`.
