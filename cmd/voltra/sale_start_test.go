@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/devnet"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -29,7 +31,6 @@ type tillFixture struct {
 
 // startTillFixture delays the start of each sale by startDelay.
 func startTillFixture(t *testing.T, startDelay time.Duration) *tillFixture {
-	t.Parallel()
 	f := &tillFixture{networkFixture: startNetworkFixture(t, devnet.Options{WalletCount: 10}), directory: t.TempDir(), fields: newTestPayment(0, 1, 350)}
 	target, err := url.Parse(f.urls[1])
 	require.NoError(t, err)
@@ -82,6 +83,7 @@ func (f *tillFixture) loseOutcome(sequence uint64, arguments ...string) {
 
 // KB1505. The start takes longer than the timeout of 1 s, and the submission follows all the same.
 func TestRepeatedSubmissionResumesItsNewSaleUntilTheOutcomeIsReported(t *testing.T) {
+	t.Parallel()
 	f := startTillFixture(t, time.Second)
 	f.loseOutcome(0, "--new-sale")
 	require.NotContains(t, f.requireTillExit(cli.ExitSuccess, "submit", "--new-sale").stdout, "repeat")
@@ -96,6 +98,7 @@ func TestRepeatedSubmissionResumesItsNewSaleUntilTheOutcomeIsReported(t *testing
 
 // KB1505. The payment of an unknown submission pays one sale, whichever command reports it.
 func TestStoredStartAcceptsNoPaymentThatAnotherCommandHasReported(t *testing.T) {
+	t.Parallel()
 	f := startTillFixture(t, 0)
 	request := payment.Request{Payee: f.fields.Payee, Amount: f.fields.Amount, Reference: f.fields.Reference, IsReusable: true}
 	for sequence, name := range []string{"wait", "lookup", "lookup in the sale", "batch"} {
@@ -116,8 +119,24 @@ func TestStoredStartAcceptsNoPaymentThatAnotherCommandHasReported(t *testing.T) 
 	}
 }
 
+func TestWatcherLeavesTheStoredStartOfASubmission(t *testing.T) {
+	t.Setenv(runMainVariable, "")
+	if knownbug.ExpectFailure(t, "KB1779", "before this sale began") {
+		return
+	}
+	t.Setenv(runMainVariable, "1")
+	f := startTillFixture(t, 0)
+	request := payment.Request{Payee: f.fields.Payee, Amount: f.fields.Amount, Reference: f.fields.Reference, IsReusable: true}
+	watch := []string{"wait", request.FormatURI(), "--sale-file", f.getPath("watcher.json"), "--follow", "--timeout"}
+	f.runTillCommand(append(watch, "1ms")...)
+	f.loseOutcome(0, "--new-sale")
+	require.Eventually(t, func() bool { return strings.Contains(f.runTillCommand(append(watch, "2s")...).stdout, "final") }, time.Minute, time.Millisecond)
+	f.requireTillExit(cli.ExitSuccess, "submit", "--new-sale")
+}
+
 // KB1504.
 func TestCancellationReportsOnlyAPaymentOfItsSaleAsPaid(t *testing.T) {
+	t.Parallel()
 	f := startTillFixture(t, 0)
 	key, firstSale, secondSale := f.getPath("payer.key"), f.getPath("first.json"), f.getPath("second.json")
 	f.loseOutcome(0, "--sale-file", firstSale)
