@@ -105,3 +105,12 @@ A model tester found the collapse with 20 simulated validators: a silent fifth, 
 **Cost.** A network whose decisions take over 3 s carries only 2,048 payments at a time. A fifth can shorten the windows to the time of a decision plus 800 ms.
 
 **Tests.** `TestSlowHostsRecoverFromAPartition`, `TestBatcherWaitsForItsUnsettledEntriesAtAnySizeAndInAStall`, `TestFullWindowsLimitTheAdmissionBehindAnyNumberOfEntries`. Expected failure: `TestSlowHostsAlwaysRecoverInThePromisedTime`.
+
+## Cost without a fault
+
+Three alternating runs of `voltra-lab bench --validators 5 --rate 15000 --seconds 10 --warm-up 3s --timeout 5s`, on 32 idle cores, show no cost of the windows and the other fixes up to 56af4a96. Every payment was final.
+
+| Commit | p50 | p99 | Cores of a validator |
+|---|---|---|---|
+| dce93572 | 158 to 159 ms | 186 to 190 ms | 1.00 to 1.13 |
+| 56af4a96 | 157 to 159 ms | 186 to 188 ms | 0.98 to 1.11 |
