@@ -150,7 +150,7 @@ func (s *streams) serveOutbound(remote *peer, stream *outboundStream) {
 		}
 		// A connection that was open before can belong to the peer's previous process, so its failure is retried.
 		err := net.ErrClosed
-		if writer != nil && !writer.hasDroppedAlternate(remote) {
+		if writer != nil && !writer.hasAddressChanged(remote) {
 			err = writer.writeMessage(message.payload, s.counters)
 		}
 		if err != nil && s.getUptime()-message.dueTime < streamTimeout {
@@ -177,35 +177,33 @@ type streamWriter struct {
 	connection net.Conn
 	session    *session
 	record     []byte
-	// alternate is the address of the connection, or nil if that is a configured one.
-	alternate *socketAddress
+	// usedAddress is the peer's address in use at the dial, or nil. After a dial by name, the connection can lead to another record.
+	usedAddress *socketAddress
 }
 
-// hasDroppedAlternate reports whether the connection leads to an alternate that is no longer in use. A second process can still read it.
-func (w *streamWriter) hasDroppedAlternate(remote *peer) bool {
-	return w.alternate != nil && *w.alternate != *remote.address.Load()
+// hasAddressChanged reports whether the address in use has changed since the dial. A second process can still read the connection.
+func (w *streamWriter) hasAddressChanged(remote *peer) bool {
+	used := remote.address.Load()
+	return used != nil && (w.usedAddress == nil || *w.usedAddress != *used)
 }
 
-// chooseDialAddress prefers the address that answers probes. After a failure of a record, the dialer tries all records in turn.
-func (s *streams) chooseDialAddress(remote *peer) (address string, alternate *socketAddress) {
-	switch used := remote.address.Load(); {
-	case used != nil && !remote.isConfigured(used):
-		return used.String(), used
-	case used != nil && remote.streamFailureEnd.Load() == 0:
-		return used.String(), nil
+// chooseDialAddress prefers used, the address that answers probes. After a failure of a record, the dialer tries all records in turn.
+func (s *streams) chooseDialAddress(remote *peer, used *socketAddress) string {
+	if used != nil && (!remote.isConfigured(used) || remote.streamFailureEnd.Load() == 0) {
+		return used.String()
 	}
-	return s.config.Peers[remote.index].Address, nil
+	return s.config.Peers[remote.index].Address
 }
 
 // dialStream opens a stream, which is closed when lifetime ends.
 func (s *streams) dialStream(lifetime context.Context, remote *peer) (*streamWriter, error) {
 	dialer := net.Dialer{Timeout: streamTimeout, Control: configureStream}
-	address, alternate := s.chooseDialAddress(remote)
-	connection, err := dialer.DialContext(lifetime, "tcp", address)
+	used := remote.address.Load()
+	connection, err := dialer.DialContext(lifetime, "tcp", s.chooseDialAddress(remote, used))
 	if err != nil {
 		return nil, err
 	}
-	writer := &streamWriter{connection: connection, alternate: alternate}
+	writer := &streamWriter{connection: connection, usedAddress: used}
 	stopClosing := context.AfterFunc(lifetime, writer.closeConnection)
 	if writer.session, err = s.initiateStream(remote, connection); err != nil {
 		stopClosing()
