@@ -136,8 +136,8 @@ func (w *Wallet) resumeKeyRecord(ctx context.Context, request payment.Request, i
 	return Result{}, cmp.Or(checkKeyRecord(existing), ErrKeyRecorded)
 }
 
-// isLatestRecord reports whether the account that can replace the record of result has made no payment since. That is this wallet's
-// account for a signer, and key for a recovery account, whose payments cannot be ordered against the record.
+// isLatestRecord reports whether the account that can replace the record of result has made no other payment. That is this wallet's
+// account for a signer, and key for a recovery account. Even an earlier payment can have named a successor, which R26 applies two epochs later.
 func (w *Wallet) isLatestRecord(ctx context.Context, recordType payment.KeyRecordType, key payment.Address, result *Result) bool {
 	c := w.config.Client
 	if recordType != payment.RecordSigner {
@@ -145,11 +145,11 @@ func (w *Wallet) isLatestRecord(ctx context.Context, recordType payment.KeyRecor
 		return err == nil && recovery.NextSequence == 0
 	}
 	proof, err := c.FetchReceipt(ctx, result.PaymentID)
-	if err != nil || proof.Sequence == nil {
+	if err != nil || proof.Sequence == nil || *proof.Sequence != 0 {
 		return false
 	}
 	recovery, err := c.readExistingAccount(ctx, w.GetAddress(), proof.Epoch)
-	return err == nil && recovery.NextSequence == *proof.Sequence+1
+	return err == nil && recovery.NextSequence == 1
 }
 
 func checkKeyRecord(record *Account) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -49,6 +50,35 @@ func TestRepeatedReplacementFailsAfterALaterOne(t *testing.T) {
 		})
 		require.ErrorIs(t, f.replaceKey(), ErrKeyRecorded)
 	})
+}
+
+// requireResumptionFailsAfterSuccessor interrupts a replacement, and repeats it after one by transportKey, which stands for the successor.
+func (f *reserveFixture) requireResumptionFailsAfterSuccessor() {
+	require.ErrorAs(f.t, f.replaceKey(f.losePayments(payment.KindTransfer, true)), new(*OutcomeUnknownError))
+	f.runCall(time.Minute, nil, func(c *Client) {
+		wallet := requireValue(OpenWallet(WalletConfig{Client: c, Key: transportKey, Path: f.getFile("successor").Path}))
+		defer func() { require.NoError(f.t, wallet.Close()) }()
+		requireValue(wallet.ReplaceKey(limitTime(f.t, time.Minute), f.reserve.Operator, payment.NewKey([32]byte{9}).GetAddress()))
+	})
+	require.ErrorIs(f.t, f.replaceKey(), ErrKeyRecorded, "the resumed call succeeds for a replaced key")
+}
+
+// KB1872. R26 permits a replacement for two epochs after its payer has named a successor.
+func TestRepeatedReplacementFailsAfterAnEarlierHandover(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.runWallet("other", time.Minute, nil, func(wallet *Wallet) {
+			requireValue(wallet.SetRecoveryAccount(limitTime(t, time.Minute), f.reserve.Operator, shop))
+		})
+		f.requireResumptionFailsAfterSuccessor()
+	})
+}
+
+// The previous recovery account has named the payer and then another account, within two epochs.
+func TestRepeatedReplacementFailsAfterAHandoverByThePredecessor(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1873", "succeeds for a replaced key") {
+		return
+	}
+	runWithReserve(t, func(_ *testing.T, f *reserveFixture) { f.requireResumptionFailsAfterSuccessor() })
 }
 
 // KB1825. The recovery account can have named a successor once it has made a payment.

@@ -58,14 +58,14 @@ async function sendTransfer(call: CertifiedCall, wallet: Wallet, request: Paymen
 }
 
 /**
- * Reports whether the account that can replace the record of result has made no payment since. That is the account
- * of wallet for a signer, and key for a recovery account, whose payments cannot be ordered against the record.
+ * Reports whether the account that can replace the record of result has made no other payment. That is the account
+ * of wallet for a signer, and key for a recovery account. Even an earlier payment can have named a successor, which R26 applies two epochs later.
  */
 async function isLatestRecord(call: CertifiedCall, wallet: Wallet, type: number, key: string, { paymentId, epoch }: Result): Promise<boolean> {
   if (type !== KEY_RECORD_TYPES.signer) return (await call.readAccountOrAbsence(key, epoch)).nextSequence === 0n;
   const { ranking, networkCheck, updater } = call.context;
   const verdict = await runWithTimeout(DEFAULT_TIMEOUT_MILLIS, call.signal, (signal) => queryReceipt(ranking.gateways, networkCheck, updater, paymentId, signal));
-  return "receipt" in verdict && (await call.readExistingAccount(wallet.address, verdict.receipt.epoch)).nextSequence === BigInt(verdict.receipt.sequence!) + 1n;
+  return "receipt" in verdict && BigInt(verdict.receipt.sequence!) === 0n && (await call.readExistingAccount(wallet.address, verdict.receipt.epoch)).nextSequence === 1n;
 }
 
 export async function createKeyRecord(call: CertifiedCall, wallet: Wallet, type: number, account: string, key: string): Promise<Result> {

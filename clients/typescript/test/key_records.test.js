@@ -11,11 +11,11 @@ const network = Object.assign(baseNetwork, { getMinFirstDeposit: () => 100n });
 /** Returns the wallet of recovery. Its gateway answers as gateway.mode says, and refuses each void and each payment to successor. */
 async function openRecoveryWallet(context, mode) {
   context.mock.timers.enable({ apis: ["Date"], now: Date.now() });
-  const [gateway, accounts, refusedIds] = [{ mode }, [[account.address, 1000n, 0n], [recovery.address, 1000n, 0n]], new Set()];
+  const [gateway, accounts, refusedIds] = [{ mode, receiptSequence: 0 }, [[account.address, 1000n, 0n], [recovery.address, 1000n, 0n]], new Set()];
   const gateways = await startGateways(context, [async (url, request) => {
     if (url.pathname.endsWith("/status")) return { network_id: network.id };
     if (url.pathname.includes("/sales/")) return { payments: [] };
-    if (url.pathname.endsWith("/receipt")) return buildReceipt(url.pathname.split("/").at(-2), 0);
+    if (url.pathname.endsWith("/receipt")) return buildReceipt(url.pathname.split("/").at(-2), gateway.receiptSequence);
     if (request.method === "GET") return url.pathname.endsWith("/proof") ? proveAccounts(accounts)(url) : { balance: "1000", next_sequence: "0" };
     const body = await json(request);
     const signed = voltra.parsePayment(JSON.stringify({ signature: "00".repeat(64), ...(body.payment ?? body) }));
@@ -53,6 +53,14 @@ test("KB1825: a repeated replacement fails after a later payment of the recovery
   await interruptReplacement(wallet, gateway);
   gateway.mode = "correct";
   accounts[1][2]++;
+  await assert.rejects(wallet.replaceKey(account.address, successor.publicKey), voltra.KeyRecordedError);
+});
+
+test("KB1872: a repeated replacement fails after an earlier payment of the recovery account", async (context) => {
+  const { gateway, wallet, accounts } = await openRecoveryWallet(context, "loses answers");
+  [accounts[1][2], gateway.receiptSequence] = [1n, 1];
+  await interruptReplacement(wallet, gateway);
+  gateway.mode = "correct";
   await assert.rejects(wallet.replaceKey(account.address, successor.publicKey), voltra.KeyRecordedError);
 });
 

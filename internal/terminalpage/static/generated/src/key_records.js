@@ -43,7 +43,7 @@ async function isLatestRecord(call, wallet, type, key, { paymentId, epoch }) {
         return (await call.readAccountOrAbsence(key, epoch)).nextSequence === 0n;
     const { ranking, networkCheck, updater } = call.context;
     const verdict = await runWithTimeout(DEFAULT_TIMEOUT_MILLIS, call.signal, (signal) => queryReceipt(ranking.gateways, networkCheck, updater, paymentId, signal));
-    return "receipt" in verdict && (await call.readExistingAccount(wallet.address, verdict.receipt.epoch)).nextSequence === BigInt(verdict.receipt.sequence) + 1n;
+    return "receipt" in verdict && BigInt(verdict.receipt.sequence) === 0n && (await call.readExistingAccount(wallet.address, verdict.receipt.epoch)).nextSequence === 1n;
 }
 export async function createKeyRecord(call, wallet, type, account, key) {
     const [deposit, { index, checkpoint }] = [call.context.network.getMinFirstDeposit(), await call.readAccount(account)];
