@@ -241,11 +241,20 @@ func (d *depot) isProvenFinal(ctx context.Context, signed *payment.Signed) bool 
 	ctx, cancel := context.WithTimeout(ctx, forgottenOutcomeTimeout)
 	defer cancel()
 	reader, id := saleReader{client: d.client, sale: Sale{payee: signed.Payee, amount: signed.Amount, reference: signed.Reference}}, signed.ComputeID(d.network)
-	query := saleQuery{asksForProof: true, hasOtherAmounts: true, limit: payment.MaxSalePayments, soughtID: &id}
-	found, err := awaitFirstValue(queryWithFanout(ctx, d.client, 1, func(gateway string) (*reportedPayment, error) {
-		return reader.fetchProvenPayment(ctx, gateway, query, func(claim *reportedPayment) bool { return claim.PaymentID == id })
+	isFinal, err := awaitFirstValue(queryWithFanout(ctx, d.client, 1, func(gateway string) (bool, error) {
+		listedCount := 0
+		found, err := reader.findProvenPayment(ctx, gateway, func(claim *reportedPayment) bool {
+			listedCount++
+			return claim.PaymentID == id
+		})
+		if found != nil || listedCount < payment.MaxSalePayments {
+			return found != nil, err
+		}
+		// A full list can omit it. saleQuery.soughtID would miss a payment that no stored checkpoint has yet.
+		result, err := d.client.lookUpAtGateway(ctx, gateway, id)
+		return err == nil && result.Status == payment.StatusFinal, nil
 	}))
-	return err == nil && found != nil
+	return err == nil && isFinal
 }
 
 func (d *depot) submitCapture(ctx context.Context, signed *payment.Signed, timeout time.Duration) (Result, error) {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -89,16 +90,25 @@ func TestSecondJournalReportsTheSamePaymentAsEarlier(t *testing.T) {
 	})
 }
 
-// KB1871. The gateway omits the capture unless payment_id selects it, as it does after payment.MaxSalePayments later ones.
+// KB1871. The gateway lists payment.MaxSalePayments other payments of the reference.
 func TestSecondJournalFindsACaptureBeyondTheNewestOfItsReference(t *testing.T) {
 	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
 		f.requireReserve("reserve", 2000, testTerm)
 		gateway := func(writer http.ResponseWriter, request *http.Request) {
-			if strings.Contains(request.URL.Path, "/sales/") && !request.URL.Query().Has("payment_id") {
-				writeJSON(writer, http.StatusOK, payment.SaleResponse{Payments: []payment.SalePayment{}})
-				return
+			if strings.Contains(request.URL.Path, "/sales/") {
+				other := payment.SalePayment{Payer: shop, Amount: 200, ExpiresAt: payment.FormatTime(1), Epoch: 1}
+				writeJSON(writer, http.StatusOK, payment.SaleResponse{Payments: slices.Repeat([]payment.SalePayment{other}, payment.MaxSalePayments)})
+			} else if id, err := payment.ParseID(strings.TrimPrefix(request.URL.Path, "/v1/payments/")); err == nil {
+				f.stateMutex.Lock()
+				defer f.stateMutex.Unlock()
+				response := payment.Response{PaymentID: id}
+				if final, isFinal := f.outcomes[id]; isFinal {
+					response.Status, response.Epoch = payment.StatusFinal, final.epoch
+				}
+				writeJSON(writer, http.StatusOK, response)
+			} else {
+				f.serveGateway(writer, request)
 			}
-			f.serveGateway(writer, request)
 		}
 		for range 3 { // Some pair is within one epoch, and so signs one payment.
 			fares := []Fare{f.takeFare("reserve", 200)}

@@ -4,7 +4,11 @@
 
 **Cause.** The search of [KB1824](kb1824-new-capture-reported-earlier.md) read only the newest 16 payments of the reference.
 
-**Fix.** Both SDKs ask for the capture by its `payment_id`, which they know before they send it. That needs no further request.
+**Fix.** If that list is full and lacks the capture, both SDKs look up its ID, and verify a final one by its receipt.
+
+**Failed attempt.** The search's parameter `payment_id` changed nothing on real validators: it finds only payments of stored checkpoints.
+
+**Cost.** One more request for each such capture, and the wait for a receipt if it is final. After 10 s without one, both journals report it.
 
 **Limit.** A capture with another last epoch has an unknown ID. Beyond the newest 16, its fare is `unattributed`, which counts nothing twice.
 

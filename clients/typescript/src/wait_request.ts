@@ -28,8 +28,6 @@ export interface SaleQuery {
   minAmount?: bigint;
   minEpoch?: number;
   limit?: number;
-  /** Asks for that payment instead of the newest ones. */
-  soughtId?: string;
   /** Makes an empty list an error if the gateway has not searched these checkpoints. */
   requiredEpochs?: { first: number; last: number };
 }
@@ -73,8 +71,8 @@ export class ClaimVerifier {
 }
 
 /** Returns the first payment of any amount that gateway lists for sale and that isSought accepts. It throws unless that is proven. */
-export async function findProvenPayment(context: SubmissionContext, sale: Sale, gateway: string, isSought: (payment: Payment) => boolean, signal: AbortSignal, soughtId?: string): Promise<ReceivedPayment | undefined> {
-  const reported = await new SaleReader(context, sale).fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, hasOtherAmounts: true, soughtId }, signal);
+export async function findProvenPayment(context: SubmissionContext, sale: Sale, gateway: string, isSought: (payment: Payment) => boolean, signal: AbortSignal): Promise<ReceivedPayment | undefined> {
+  const reported = await new SaleReader(context, sale).fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, hasOtherAmounts: true }, signal);
   const found = reported.find(({ payment }) => isSought(payment));
   if (!found) return undefined;
   const { attestations, ...claim } = found;
@@ -102,7 +100,6 @@ export class SaleReader {
     const { payee, reference, amount } = this.sale;
     let path = `/v1/sales/${payee}/${reference}?amount=${amount}&wait_ms=${maxWaitMillis}&other_amounts=${hasOtherAmounts}&min_epoch=${minEpoch}&limit=${limit}`;
     if (query.minAmount !== undefined) path += `&min_amount=${query.minAmount}`;
-    if (query.soughtId !== undefined) path += `&payment_id=${query.soughtId}`;
     if (knownIds.length > 0) path += `&known=${knownIds.join(",")}`;
     const response = attestors.requestOutcomes(gateway, asksForProof, signal, (suffix) => link.fetchJson(gateway, path + suffix, signal, undefined, onSlowStart));
     // A gateway of another network would hold the request for the whole slice, which can outlast the caller's timeout.

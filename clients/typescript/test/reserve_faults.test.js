@@ -136,7 +136,8 @@ test("KB1871: a second journal finds a capture beyond the newest payments of its
   await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS);
   const fares = [await takeFare(wallet, 200n)];
   assert.equal(await ledger.captureFares(fares, journal), "captured 200");
-  ledger.salesByPaymentId.set([...ledger.finalTimes.keys()].at(-1), { payments: [await listCapture(journal)] });
+  ledger.saleResponse = { payments: Array(16).fill({ ...(await listCapture(journal)), payer: owner.address }) };
+  ledger.servesLookups = true;
   assert.equal(await ledger.captureFares(fares), "captured_earlier 200");
 });
 

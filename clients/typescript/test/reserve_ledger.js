@@ -2,7 +2,7 @@
 import { json } from "node:stream/consumers";
 import * as voltra from "../dist/index.js";
 import { DEADLINE_REGISTER, computeRegisterAddress, getRegisterIndex, isCapturable } from "../dist/reserve/payments.js";
-import { attestOutcome, network, proveAccounts, startGateways } from "./fixture.js";
+import { attestOutcome, buildReceipt, network, proveAccounts, startGateways } from "./fixture.js";
 import { createStorage } from "./memory_storage.js";
 
 export const [owner, operator] = await Promise.all([1, 2].map(voltra.Key.deriveTestWallet));
@@ -12,9 +12,9 @@ const address = await voltra.computeReserveAddress(reserve);
 export const getNowSeconds = () => Math.floor(Date.now() / 1000);
 export const createRequest = (amount) => ({ payee: operator.address, amount, reference: voltra.createReference() });
 
-/** beforeLock runs once before the next lock, and saleResponse answers each search for a capture whose payment_id is not in salesByPaymentId. */
+/** beforeLock runs once before the next lock, and saleResponse answers each search for a capture. servesLookups enables the status and the receipt of final payments. */
 export async function startLedger(context) {
-  const ledger = { balance: 0n, sequence: 0n, registers: new Map(), finalTimes: new Map(), depositCount: 0, addedAgeMillis: 0, saleResponse: { payments: [] }, salesByPaymentId: new Map() };
+  const ledger = { balance: 0n, sequence: 0n, registers: new Map(), finalTimes: new Map(), depositCount: 0, addedAgeMillis: 0, saleResponse: { payments: [] } };
   const applyPayment = ({ amount, expiresAt, ranged: { kind, nonce } }) => {
     const index = kind === "lock" ? DEADLINE_REGISTER : getRegisterIndex(nonce);
     const [value, expiry] = [ledger.registers.get(index) ?? 0n, BigInt(expiresAt)];
@@ -29,8 +29,10 @@ export async function startLedger(context) {
   };
   const [serveProofs, delays] = [new Map(), new Map()];
   const gateways = await startGateways(context, [async (url, request) => {
-    if (url.pathname.includes("/sales/")) return ledger.salesByPaymentId.get(url.searchParams.get("payment_id")) ?? ledger.saleResponse;
+    if (url.pathname.includes("/sales/")) return ledger.saleResponse;
     if (url.pathname.endsWith("/status")) return { network_id: network.id };
+    const [, lookupId, receiptSuffix] = url.pathname.match(/\/payments\/([0-9a-f]{64})(\/receipt)?$/) ?? [];
+    if (ledger.servesLookups && ledger.finalTimes.has(lookupId)) return receiptSuffix ? buildReceipt(lookupId, 1) : { payment_id: lookupId, status: "final", epoch: 7 };
     if (request.method === "GET") {
       if (Number(url.searchParams.get("min_checkpoint")) > 7) return [404, { code: "checkpoint_not_found" }];
       const key = `${ledger.balance} ${ledger.sequence} ${Date.now()}`;

@@ -3,10 +3,11 @@ import { type CertifiedCall, RESERVE_PAYMENT_LIFETIME_SECONDS, runCertifiedCall 
 import { CheckpointReader } from "../checkpoint.js";
 import type { Fare } from "../fare_reader.js";
 import { type Key, type Payment, type Sale, type SignedPayment, computePaymentId } from "../payment.js";
+import { queryReceipt } from "../query.js";
 import { DEFAULT_TIMEOUT_MILLIS } from "../submission.js";
 import { parseUint64 } from "../values.js";
 import { type EndorsedVoucher, type Voucher, computeReserveAddress, hasValidSignatures, parseVoucher } from "../voucher.js";
-import { SaleReader, findProvenPayment } from "../wait_request.js";
+import { MAX_SALE_PAYMENTS, SaleReader, findProvenPayment } from "../wait_request.js";
 import type { WalletStorage } from "../wallet/storage.js";
 import { type CaptureState, type Tap, classifyRefusal, mergeTaps } from "./fares.js";
 import { CaptureJournal, type JournalRecord, formatNumberKey, formatVoucherKey } from "./journal.js";
@@ -132,8 +133,16 @@ class Depot {
     const isSought = ({ payer, amount, expiresAt, ranged }: Payment) =>
       payer === signed.payer && amount === signed.amount && expiresAt === signed.expiresAt && ranged?.nonce === signed.ranged!.nonce && ranged.lastEpoch === signed.ranged!.lastEpoch;
     const sale = { payee: signed.payee, amount: signed.amount, reference: signed.reference };
-    const soughtId = await computePaymentId(this.#networkId, signed);
-    return this.#createReader().queryGateways(async (gateway, signal) => ({ value: (await findProvenPayment(this.call.context, sale, gateway, isSought, signal, soughtId)) !== undefined, rank: Infinity })).catch(() => false);
+    const { context } = this.call;
+    const searchGateway = async (gateway: string, signal: AbortSignal): Promise<boolean> => {
+      let listedCount = 0;
+      const found = await findProvenPayment(context, sale, gateway, (payment) => (listedCount++, isSought(payment)), signal);
+      if (found || listedCount < MAX_SALE_PAYMENTS) return found !== undefined;
+      const paymentId = await computePaymentId(this.#networkId, signed); // A full list can omit it.
+      const { body } = await context.link.fetchJson(gateway, `/v1/payments/${paymentId}`, signal);
+      return body.status === "final" && "receipt" in (await queryReceipt([gateway], context.networkCheck, context.updater, paymentId, signal));
+    };
+    return this.#createReader().queryGateways(async (gateway, signal) => ({ value: await searchGateway(gateway, signal), rank: Infinity })).catch(() => false);
   }
 
   /** Runs after all captures. It names the voucher that has each used number, and the owners who have signed one twice. */

@@ -47,8 +47,8 @@ export class ClaimVerifier {
         claim.epoch = receipt.epoch;
     }
 }
-export async function findProvenPayment(context, sale, gateway, isSought, signal, soughtId) {
-    const reported = await new SaleReader(context, sale).fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, hasOtherAmounts: true, soughtId }, signal);
+export async function findProvenPayment(context, sale, gateway, isSought, signal) {
+    const reported = await new SaleReader(context, sale).fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, hasOtherAmounts: true }, signal);
     const found = reported.find(({ payment }) => isSought(payment));
     if (!found)
         return undefined;
@@ -76,8 +76,6 @@ export class SaleReader {
         let path = `/v1/sales/${payee}/${reference}?amount=${amount}&wait_ms=${maxWaitMillis}&other_amounts=${hasOtherAmounts}&min_epoch=${minEpoch}&limit=${limit}`;
         if (query.minAmount !== undefined)
             path += `&min_amount=${query.minAmount}`;
-        if (query.soughtId !== undefined)
-            path += `&payment_id=${query.soughtId}`;
         if (knownIds.length > 0)
             path += `&known=${knownIds.join(",")}`;
         const response = attestors.requestOutcomes(gateway, asksForProof, signal, (suffix) => link.fetchJson(gateway, path + suffix, signal, undefined, onSlowStart));

@@ -1,10 +1,11 @@
 import { RESERVE_PAYMENT_LIFETIME_SECONDS, runCertifiedCall } from "../certified_call.js";
 import { CheckpointReader } from "../checkpoint.js";
 import { computePaymentId } from "../payment.js";
+import { queryReceipt } from "../query.js";
 import { DEFAULT_TIMEOUT_MILLIS } from "../submission.js";
 import { parseUint64 } from "../values.js";
 import { computeReserveAddress, hasValidSignatures, parseVoucher } from "../voucher.js";
-import { SaleReader, findProvenPayment } from "../wait_request.js";
+import { MAX_SALE_PAYMENTS, SaleReader, findProvenPayment } from "../wait_request.js";
 import { classifyRefusal, mergeTaps } from "./fares.js";
 import { CaptureJournal, formatNumberKey, formatVoucherKey } from "./journal.js";
 import { computeRegisterAddress, getRegisterIndex, getVoucher, signCapture } from "./payments.js";
@@ -102,8 +103,17 @@ class Depot {
     async #isProvenFinal(signed) {
         const isSought = ({ payer, amount, expiresAt, ranged }) => payer === signed.payer && amount === signed.amount && expiresAt === signed.expiresAt && ranged?.nonce === signed.ranged.nonce && ranged.lastEpoch === signed.ranged.lastEpoch;
         const sale = { payee: signed.payee, amount: signed.amount, reference: signed.reference };
-        const soughtId = await computePaymentId(this.#networkId, signed);
-        return this.#createReader().queryGateways(async (gateway, signal) => ({ value: (await findProvenPayment(this.call.context, sale, gateway, isSought, signal, soughtId)) !== undefined, rank: Infinity })).catch(() => false);
+        const { context } = this.call;
+        const searchGateway = async (gateway, signal) => {
+            let listedCount = 0;
+            const found = await findProvenPayment(context, sale, gateway, (payment) => (listedCount++, isSought(payment)), signal);
+            if (found || listedCount < MAX_SALE_PAYMENTS)
+                return found !== undefined;
+            const paymentId = await computePaymentId(this.#networkId, signed);
+            const { body } = await context.link.fetchJson(gateway, `/v1/payments/${paymentId}`, signal);
+            return body.status === "final" && "receipt" in (await queryReceipt([gateway], context.networkCheck, context.updater, paymentId, signal));
+        };
+        return this.#createReader().queryGateways(async (gateway, signal) => ({ value: await searchGateway(gateway, signal), rank: Infinity })).catch(() => false);
     }
     async attributeNumbers(items) {
         const signedKeys = new Map();
