@@ -83,7 +83,7 @@ func newArchiveFixture(t *testing.T, options storagetest.Options, checkpointCoun
 	options.ValidatorCount, options.WalletCount = 6, 20
 	chain := storagetest.NewChain(t, options, checkpointCount)
 	f := &archiveFixture{t: t, chain: chain}
-	f.archive = archive.New(archive.Options{Directory: "/archive", Genesis: chain.Genesis, Membership: chain.Membership, Accounts: chain.Accounts, FS: vfs.NewMem()})
+	f.archive = archive.New(archive.Options{Directory: t.TempDir(), Genesis: chain.Genesis, Membership: chain.Membership, Accounts: chain.Accounts, FS: vfs.NewMem()})
 	require.NoError(t, f.archive.Open())
 	t.Cleanup(func() { require.NoError(t, f.archive.Close()) })
 	f.server = api.NewServer(api.Config{
