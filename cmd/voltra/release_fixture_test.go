@@ -51,6 +51,9 @@ func buildSource(t *testing.T, root string) build {
 
 // buildRelease builds releaseCommit from the git history, which a shallow clone lacks.
 func buildRelease(t *testing.T) build {
+	if output, err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", releaseCommit).CombinedOutput(); err != nil {
+		t.Skipf("not run: the checkout lacks commit %s, which 'git fetch --unshallow' adds: %v: %s", releaseCommit, err, output)
+	}
 	root := t.TempDir()
 	runTool(t, "../..", "git", "archive", "--output", filepath.Join(root, "source.tar"), releaseCommit)
 	runTool(t, root, "tar", "-xf", "source.tar")
