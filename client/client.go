@@ -30,8 +30,8 @@ const DefaultTimeout = 10 * time.Second
 // Config configures a Client.
 type Config struct {
 	Network *Network
-	// Gateways holds base URLs of validators, in order of preference. With three or more, no single
-	// gateway can delay a payment.
+	// Gateways holds base URLs of validators, in order of preference. With three or more, a single
+	// gateway delays a payment only until the hedge; see the package failover.
 	Gateways []string
 	// HTTPClient is optional, and Clients can share it. Redirects are never followed. If it uses HTTP/2,
 	// set http.HTTP2Config.SendPingTimeout, or it keeps a dead connection for about 15 minutes.

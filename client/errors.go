@@ -17,7 +17,7 @@ var ErrUnproven = errors.New("verification failed")
 // ErrWrongNetwork means that a gateway serves another network than Config.Network.
 var ErrWrongNetwork = errors.New("the gateway serves another network")
 
-// RefusedError is a verified refusal: the payment will never be final. It is safe to pay again.
+// RefusedError is a verified refusal: the payment will never be final. To pay again, use a new request.
 type RefusedError struct {
 	PaymentID payment.ID
 	Reason    payment.Reason // the gateway's claim; attestations do not cover it

@@ -15,6 +15,8 @@ import (
 const exitCodeHelp = "\n\nExit codes: 0 paid, 3 this payment is refused for ever, 4 outcome unknown, 5 verification failed.\n" +
 	"After 4 or 5 the payment can still be final: repeat it, and do not sign another."
 
+const repeatHelp = "\nExit code 5 with \"does not pay this sale\" means that the payment is that of an earlier sale: ask for a new one."
+
 const saleMismatchHelp = "\nExit code 5 with \"does not match the sale\" means that nothing was sent: reject the payment."
 
 func newPaymentCommand() *cobra.Command {
@@ -41,7 +43,7 @@ func newPaymentSubmitCommand() *cobra.Command {
 		Long: "Submit the signed payment in FILE (- for stdin) and verify its outcome. Repeating the command\n" +
 			"debits the payer once. With --request or --payee, the payment must also match that sale.\n" +
 			"With --new-sale, a repetition after an unknown outcome resumes the same sale.\n" +
-			"A rival or a gateway's decline is reported on stderr at once; an unfunded payment is then refused." + exitCodeHelp + saleMismatchHelp,
+			"A rival or a gateway's decline is reported on stderr at once; an unfunded payment is then refused." + exitCodeHelp + saleMismatchHelp + repeatHelp,
 		Example: "  voltra payment submit payment.json --genesis genesis.json --gateway URL --gateway URL --request URI",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -324,11 +324,11 @@ export class Submission {
     if (await attestors.verifyClaim(value, { text: attestations, order }, start, signal)) {
       return { kind: "verified", value };
     }
-    const proven = (attestations && !start) || status === "duplicate" ? undefined : await this.#proveByReceipt(value, body.rival, signal).catch(() => undefined);
+    const proven = status === "duplicate" ? undefined : await this.#proveByReceipt(value, body.rival, signal).catch(() => undefined);
     return proven ? { kind: "verified", value: proven } : { kind: "failed", detail: `the claim of status ${status} failed verification` };
   }
 
-  /** An archive has no attestations of an old outcome. A refusal needs the receipt of a rival. It throws unless claim is proven. */
+  /** The fallback when too few attestors answer, or an archive reports an old outcome. A refusal needs the receipt of a rival. It throws unless claim is proven. */
   async #proveByReceipt(claim: Outcome, rival: unknown, signal: AbortSignal): Promise<Outcome> {
     const { network, updater } = this.context;
     const isFinal = claim.status === "final";

@@ -6,6 +6,7 @@ import { createServer } from "node:http";
 import { test } from "node:test";
 import { Client, Network, parsePayment, verifyReceipt } from "../dist/index.js";
 import { verifyByZip215 } from "../dist/zip215.js";
+import { startGateways } from "./fixture.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../testdata/vectors.json", import.meta.url), "utf8"));
 const network = new Network({ ...vectors.genesis, attestation_thresholds: [{ prefix_length: 10, required_count: 3 }] });
@@ -72,6 +73,13 @@ test("a submission accepts an old outcome with the receipt of the payment or of 
   await assert.rejects(submitPayment("refused", first.rival, second.receipt), { name: "OutcomeUnknownError" });
   await assert.rejects(submitPayment("refused", undefined, receipt), { name: "OutcomeUnknownError" });
   await assert.rejects(submitPayment("final", undefined, first.receipt), { name: "OutcomeUnknownError" });
+});
+
+test("a submission asks for the receipt if a claim has too few attestations", async (context) => {
+  const attestations = Buffer.concat([Buffer.of(0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 1, 0), Buffer.alloc(64)]).toString("base64");
+  const claim = { payment_id: receipt.payment_id, status: "final", epoch: 1, attestations };
+  const gateways = await startGateways(context, [({ pathname }) => (pathname.endsWith("/receipt") ? receipt : claim)]);
+  assert.equal((await new Client({ network, gateways }).submitPayment(payment, payment, { timeoutMillis: 3000 })).epoch, receipt.epoch);
 });
 
 test("ZIP-215 accepts an R of small order, which OpenSSL rejects, but no such key and no unreduced S", async () => {

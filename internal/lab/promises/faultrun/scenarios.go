@@ -158,18 +158,23 @@ func (r *run) interruptBatchers(interrupt interruption) {
 }
 
 // interruptLeaders takes out the leader of each of several successive checkpoints, at a random phase of it.
+// The latency promise applies until a fifth is down.
 func (r *run) interruptLeaders(interrupt interruption) {
 	for range 2 {
 		var down []int
 		var undos []func()
-		r.exemptFromLatency(0, func() {
-			applied := r.waitForCheckpoint(0, recoveryTimeout)
-			for range countMinority(r.options.ValidatorCount) {
+		applied := r.waitForCheckpoint(0, recoveryTimeout)
+		interruptUpTo := func(downCount int) {
+			for len(down) < downCount {
 				applied = r.waitForCheckpoint(applied+1, recoveryTimeout, down...)
 				leader := r.findLeader(applied+1, down)
 				r.sleepFor(time.Duration(1400+r.random.IntN(300)) * time.Millisecond) // Reports are due after 1.5 s.
 				down, undos = append(down, leader), append(undos, interrupt(r, leader))
 			}
+		}
+		interruptUpTo(countFifth(r.options.ValidatorCount))
+		r.exemptFromLatency(0, func() {
+			interruptUpTo(countMinority(r.options.ValidatorCount))
 			r.waitForCheckpoint(applied+2, recoveryTimeout, down...)
 			for _, undo := range undos {
 				undo()

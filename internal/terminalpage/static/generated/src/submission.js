@@ -242,7 +242,7 @@ export class Submission {
         if (await attestors.verifyClaim(value, { text: attestations, order }, start, signal)) {
             return { kind: "verified", value };
         }
-        const proven = (attestations && !start) || status === "duplicate" ? undefined : await this.#proveByReceipt(value, body.rival, signal).catch(() => undefined);
+        const proven = status === "duplicate" ? undefined : await this.#proveByReceipt(value, body.rival, signal).catch(() => undefined);
         return proven ? { kind: "verified", value: proven } : { kind: "failed", detail: `the claim of status ${status} failed verification` };
     }
     async #proveByReceipt(claim, rival, signal) {
