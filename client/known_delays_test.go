@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -36,9 +35,6 @@ func TestLookupReachesAnArchiveBeyondTheSixteenthGateway(t *testing.T) {
 }
 
 func TestSubmissionReachesAnArchiveBeyondTheSixteenthGateway(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB283", "the coin is spent") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		signed := f.signPayment(0, 350)
 		validators := slices.Repeat([]http.HandlerFunc{func(writer http.ResponseWriter, _ *http.Request) {

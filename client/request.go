@@ -215,7 +215,7 @@ func (s *submission) classifyResponse(ctx context.Context, attestors attestorOrd
 	result := reply{answer: failover.Answer{Kind: failover.AnswerVerified}, response: response, receivedAt: time.Now()}
 	switch {
 	case response.Status == payment.StatusPending:
-		result.answer.Kind, result.err = failover.AnswerPending, describePending(&response)
+		result.answer.Kind, result.answer.IsForgotten, result.err = failover.AnswerPending, response.IsForgotten, describePending(&response)
 	case s.client.config.TrustGateways:
 		result.evidence = EvidenceTrust
 	default:

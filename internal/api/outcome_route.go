@@ -52,7 +52,7 @@ func (s *Server) observeOutcome(ctx context.Context, observed *lane.Payment, inp
 		return payment.Response{}, errTooManyWaiting
 	}
 	requestedAt := time.Now()
-	wait, replies, isCancelled := s.limitWait(input.waitMillis), make(chan gateway.Reply, 1), new(atomic.Bool)
+	wait, replies, isCancelled := s.limitAttestedWait(input.waitMillis, len(input.attestors)), make(chan gateway.Reply, 1), new(atomic.Bool)
 	defer isCancelled.Store(true)
 	requestID := s.observations.addObservation(observation{id: observed.ID, slot: slot, replies: replies})
 	if !s.config.Backend.Submit(gateway.Submission{

@@ -104,3 +104,11 @@ func (s *Server) findRecord(id payment.ID) (response payment.Response, isKnown b
 func (s *Server) limitWait(waitMillis int64) time.Duration {
 	return time.Duration(min(waitMillis, int64(s.config.Limits.MaxWaitMillis))) * time.Millisecond
 }
+
+// limitAttestedWait permits attestationTimeout at any limit if the request names attestors, because the gateway collects only during the wait.
+func (s *Server) limitAttestedWait(waitMillis int64, attestorCount int) time.Duration {
+	if attestorCount == 0 {
+		return s.limitWait(waitMillis)
+	}
+	return max(s.limitWait(waitMillis), time.Duration(min(waitMillis, attestationTimeout.Milliseconds()))*time.Millisecond)
+}

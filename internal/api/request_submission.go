@@ -91,7 +91,7 @@ func (s *Server) queueVerified(submitted *requestSubmission, isSigned bool) {
 	var isQueued bool
 	submitted.queued, isQueued = s.queueSubmission(gateway.Submission{
 		Payment: submitted.entry, Void: submitted.void, Attestors: submitted.attestors, CertificateClock: submitted.certificateClock, IsLowPriority: submitted.isLowPriority,
-	}, submitted.slot, submitted.batch, s.limitWait(submitted.waitMillis))
+	}, submitted.slot, submitted.batch, s.limitAttestedWait(submitted.waitMillis, len(submitted.attestors)))
 	if !isQueued {
 		submitted.failure = errOverloaded
 	}

@@ -10,14 +10,10 @@ import (
 
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/gateway"
-	"voltra.dev/voltra/internal/knownbug"
 )
 
 // The attestations take a round trip, and the gateway collects them only until the deadline.
 func TestZeroMaxWaitLeavesTimeForAttestations(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB290", "time for the attestations") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(func(limits *config.API) { limits.MaxWaitMillis = 0 })
 		body, _ := signPayment(0)

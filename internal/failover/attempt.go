@@ -51,6 +51,8 @@ type Answer struct {
 	RetryAfter time.Duration
 	// IsOverloaded tells that an AnswerUnavailable is HTTP 429.
 	IsOverloaded bool
+	// IsForgotten tells that an AnswerPending is for a payment beyond the gateway's retention.
+	IsForgotten bool
 }
 
 // Verdict is the result of an Attempt.
@@ -117,6 +119,7 @@ type Attempt struct {
 
 	tried                       []triedGateway
 	requestCount, inFlightCount int
+	forgottenCount              int // the answers with IsForgotten since the last Poll
 
 	fanout                     int
 	probeRank                  int // the rank of the second gateway, or 0 for the best untried one
@@ -157,6 +160,16 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 	if silenceTime, isPossible := a.getSilenceTime(now); isPossible && !now.Before(silenceTime) {
 		a.fanout = coldFanout // The next gateway can have failed too.
 	}
+	for _, gateway := range a.terminal.ranking {
+		if a.forgottenCount == 0 {
+			break
+		}
+		if a.findTried(int(gateway)) == nil { // Any gateway can be an archive, so neither maxTriedCount nor the budget applies.
+			requests = append(requests, a.startRequest(now, int(gateway)))
+			a.forgottenCount--
+		}
+	}
+	a.forgottenCount = 0
 	if isRejected := a.inFlightCount == 0 && a.overloadGap > 0 && len(a.tried) < maxTriedCount; isRejected || a.awaitsOnlyUnproven() {
 		// This request needs no budget: it is sent at most once for each gateway that becomes proven.
 		// A rejected payment gets it if the gateway may have capacity, because faulty ones can have taken the whole budget.
@@ -347,6 +360,9 @@ func (a *Attempt) HandleAnswer(now time.Time, request Request, answer Answer) {
 	case AnswerDeclined:
 		tried.endedEarly = true
 	case AnswerPending:
+		if answer.IsForgotten {
+			a.forgottenCount++
+		}
 		if tried.endedEarly = now.Sub(tried.sendTime) < request.Wait/2; !tried.endedEarly && request.Wait >= retryDelay {
 			tried.retryTime = now
 		}

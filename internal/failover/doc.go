@@ -11,6 +11,7 @@
 //   - It goes to two at once if the best one is overdue, or if the client was idle for 5 minutes.
 //   - Every 32nd payment goes to the best gateway and a random one.
 //   - After a decline that the void does not settle, the payment goes to the next gateway.
+//   - After the answer that a gateway has forgotten it, it goes to an untried one at once and without budget, to find an archive.
 //
 // The hedge delay is just above the p95 of the client's recent latencies. It starts at 700 ms, and never exceeds 3 s. A
 // gateway is overdue from a request that takes longer until one that does not. An overdue gateway may also answer no

@@ -3,7 +3,7 @@ import { computeLagMillis, type Ranking } from "./ranking.js";
 /** The result of one request. */
 export type Answer<T> =
   | { kind: "verified"; value: T }
-  | { kind: "pending" | "failed" | "unavailable"; detail: string; retryAfterMillis?: number; isOverloaded?: boolean };
+  | { kind: "pending" | "failed" | "unavailable"; detail: string; retryAfterMillis?: number; isOverloaded?: boolean; isForgotten?: boolean };
 
 export type Verdict<T> = { kind: "verified"; value: T } | { kind: "unknown"; detail: string };
 
@@ -42,6 +42,8 @@ export class Attempt<T> {
   #fanout: number;
   readonly #probedGateway: string | undefined;
   #requestCount = 0;
+  /** The answers with isForgotten that no request has followed yet. */
+  #forgottenCount = 0;
   #lastSendMillis = 0;
   #nextSendMillis = 0;
   /** The Retry-After of an "unavailable" since the last request. */
@@ -80,6 +82,9 @@ export class Attempt<T> {
         hedgeInterval *= 2;
       }
       if (this.#getSilenceMillis() <= now) this.#fanout = SILENCE_FANOUT;
+      // Any gateway can be an archive, so neither MAX_TRIED_COUNT nor the budget applies.
+      for (const gateway of ranking.gateways.filter((other) => !this.#retryMillis.has(other)).slice(0, this.#forgottenCount)) this.#startRequest(gateway, now, deadline);
+      this.#forgottenCount = 0;
       const nextTime = Math.min(deadline, hedgeTime, this.#moveIfStranded(now, deadline), this.#startRequests(now, deadline), this.#getSilenceMillis());
       await new Promise<void>((resolve) => {
         const timer = setTimeout(resolve, Math.ceil(nextTime - now));
@@ -184,6 +189,7 @@ export class Attempt<T> {
     } else {
       const isEarlyPending = answer.kind === "pending" && now - sendMillis < waitMillis / 2;
       if (answer.kind !== "pending" || isEarlyPending) ranking.demoteGateway(gateway);
+      if (answer.isForgotten) this.#forgottenCount++;
       this.#detail = `gateway ${gateway}: ${answer.detail}`;
       this.#retryMillis.set(gateway, now + Math.min(Math.max(answer.retryAfterMillis ?? 0, RETRY_DELAY_MILLIS), 2000));
       if (answer.kind === "unavailable") [this.#overloadGapMillis, this.#isOverloaded] = [Math.min(answer.retryAfterMillis ?? 0, MAX_OVERLOAD_GAP_MILLIS), Boolean(answer.isOverloaded)];

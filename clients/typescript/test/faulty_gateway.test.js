@@ -4,9 +4,9 @@ import { createServer } from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Attempt } from "../dist/attempt.js";
-import { Client } from "../dist/index.js";
+import { Client, computePaymentId } from "../dist/index.js";
 import { Ranking } from "../dist/ranking.js";
-import { network, payer, sale } from "./fixture.js";
+import { attestOutcome, network, payer, sale, startGateways } from "./fixture.js";
 
 const ACCOUNT_BODY = JSON.stringify({ network_id: network.id, balance: "5", next_sequence: "2" });
 
@@ -37,6 +37,15 @@ test("the Retry-After of a proxy's error page applies", async (context) => {
   const signed = await payer.signPayment(network.id, { ...sale, sequence: 0n, expiresAt: 4e9 });
   await assert.rejects(client.submitPayment(signed, sale, { timeoutMillis: 1900 }), /HTTP 429/);
   assert.equal(requestCount, 1);
+});
+
+test("a submission reaches an archive beyond the sixteenth gateway", async (context) => {
+  const signed = await payer.signPayment(network.id, { ...sale, sequence: 0n, expiresAt: 4e9 });
+  const id = await computePaymentId(network.id, signed);
+  const validators = Array(20).fill(() => [202, { payment_id: id, status: "pending", forgotten: true }]);
+  const listAttestors = ({ searchParams }) => Buffer.from(searchParams.get("attestors") ?? "", "base64url").filter((_, index) => index % 2 === 1);
+  const gateways = await startGateways(context, [...validators, (url) => attestOutcome(id, "final", [...listAttestors(url)])]);
+  assert.equal((await new Client({ network, gateways }).submitPayment(signed, sale)).status, "final");
 });
 
 test("a timeout can be infinite, and must be a number", async (context) => {

@@ -17,6 +17,7 @@ export class Attempt {
     #fanout;
     #probedGateway;
     #requestCount = 0;
+    #forgottenCount = 0;
     #lastSendMillis = 0;
     #nextSendMillis = 0;
     #overloadGapMillis = 0;
@@ -53,6 +54,9 @@ export class Attempt {
             }
             if (this.#getSilenceMillis() <= now)
                 this.#fanout = SILENCE_FANOUT;
+            for (const gateway of ranking.gateways.filter((other) => !this.#retryMillis.has(other)).slice(0, this.#forgottenCount))
+                this.#startRequest(gateway, now, deadline);
+            this.#forgottenCount = 0;
             const nextTime = Math.min(deadline, hedgeTime, this.#moveIfStranded(now, deadline), this.#startRequests(now, deadline), this.#getSilenceMillis());
             await new Promise((resolve) => {
                 const timer = setTimeout(resolve, Math.ceil(nextTime - now));
@@ -161,6 +165,8 @@ export class Attempt {
             const isEarlyPending = answer.kind === "pending" && now - sendMillis < waitMillis / 2;
             if (answer.kind !== "pending" || isEarlyPending)
                 ranking.demoteGateway(gateway);
+            if (answer.isForgotten)
+                this.#forgottenCount++;
             this.#detail = `gateway ${gateway}: ${answer.detail}`;
             this.#retryMillis.set(gateway, now + Math.min(Math.max(answer.retryAfterMillis ?? 0, RETRY_DELAY_MILLIS), 2000));
             if (answer.kind === "unavailable")
