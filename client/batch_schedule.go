@@ -18,12 +18,15 @@ type batchPayment struct {
 	isInGroup, isAlone, isSettled bool
 	// isOrderStrict means that it was in a cycle of waits, so that it now waits only for the credits that precede it.
 	isOrderStrict bool
+	// knownCreditCount is the settledCreditCount of its payer when it was last sent.
+	knownCreditCount int
 }
 
 // batchAccount holds what a batch does with one account.
 type batchAccount struct {
 	// debits and credits are sorted by order. findUnsettled removes their settled prefixes.
-	debits, credits []*batchPayment
+	debits, credits    []*batchPayment
+	settledCreditCount int
 	// blocker is nil, or the debit for which the later ones wait in held. It can wait there for credits itself.
 	blocker *batchPayment
 	held    []*batchPayment
@@ -89,7 +92,7 @@ func (s *batchSchedule) takeGroup(size int) (group, behindGap []*batchPayment) {
 		if next := s.queue[len(s.queue)-1]; next.payer.hasGap {
 			behindGap = append(behindGap, next)
 		} else if !next.holdIfBlocked() {
-			next.isInGroup, group = true, append(group, next)
+			next.isInGroup, next.knownCreditCount, group = true, next.payer.settledCreditCount, append(group, next)
 		}
 	}
 	return group, behindGap
@@ -136,6 +139,7 @@ func (s *batchSchedule) recordGap(blocked *batchPayment) (hasLeft bool) {
 func (s *batchSchedule) settlePayment(settled *batchPayment, hasGap bool) {
 	settled.isSettled = true
 	s.unsettledCount--
+	settled.payee.settledCreditCount++
 	if payer := settled.payer; payer.blocker == settled {
 		payer.hasGap = hasGap
 		s.releaseHeld(payer)
@@ -144,8 +148,16 @@ func (s *batchSchedule) settlePayment(settled *batchPayment, hasGap bool) {
 }
 
 // breakCycles ends the waits for later credits in each cycle of waiting accounts that no running submission can fund.
-// The caller has nothing left to send, and no open group.
+// The caller has nothing left to send, and no open group. A debit that a credit can have funded since its decline is sent again first.
 func (s *batchSchedule) breakCycles() {
+	for account := range s.waiting {
+		if !account.blocker.isAlone && account.blocker.knownCreditCount < account.settledCreditCount {
+			s.releaseHeld(account)
+		}
+	}
+	if len(s.queue) > 0 {
+		return
+	}
 	visited := map[*batchAccount]bool{}
 	for account := range s.waiting {
 		var path []*batchAccount

@@ -12,6 +12,8 @@ export interface ScheduledPayment {
   isSettled?: boolean;
   /** It was in a cycle of waits, so it now waits only for the credits that precede it. */
   isOrderStrict?: boolean;
+  /** The settledCreditCount of its payer when it was last sent. */
+  knownCreditCount?: number;
 }
 
 /** What a batch does with one account. */
@@ -19,6 +21,7 @@ interface Account<T> {
   /** These two are sorted by descending order. findUnsettled removes their settled ends. */
   debits: T[];
   credits: T[];
+  settledCreditCount: number;
   /** The debit for which the later ones wait in held. It can wait there for credits itself. */
   blocker?: T;
   held: T[];
@@ -64,7 +67,7 @@ export class BatchSchedule<T extends ScheduledPayment> {
     while (this.hasQueued && group.length < size) {
       const next = this.#queue.pop()!;
       if (this.#getPayer(next).hasGap) behindGap.push(next);
-      else if (!this.#holdIfBlocked(next)) group.push(Object.assign(next, { isInGroup: true }));
+      else if (!this.#holdIfBlocked(next)) group.push(Object.assign(next, { isInGroup: true, knownCreditCount: this.#getPayer(next).settledCreditCount }));
     }
     return { group, behindGap };
   }
@@ -99,11 +102,18 @@ export class BatchSchedule<T extends ScheduledPayment> {
       payer.hasGap = hasGap;
       this.#releaseHeld(payer);
     }
-    this.#releaseIfFunded(this.#getAccount(settled.signed.payee));
+    const payee = this.#getAccount(settled.signed.payee);
+    payee.settledCreditCount++;
+    this.#releaseIfFunded(payee);
   }
 
   /** Ends the waits for later credits in each cycle of waiting accounts that no running submission can fund. The caller has nothing left to send, and no open group. */
   breakCycles(): void {
+    for (const account of this.#waiting) {
+      // A credit can have funded this debit since its decline.
+      if (!account.blocker!.isAlone && account.blocker!.knownCreditCount! < account.settledCreditCount) this.#releaseHeld(account);
+    }
+    if (this.hasQueued) return;
     const visited = new Set<Account<T>>();
     for (const first of this.#waiting) {
       const path: Account<T>[] = [];
@@ -133,7 +143,7 @@ export class BatchSchedule<T extends ScheduledPayment> {
 
   #getAccount(address: string): Account<T> {
     const key = address.toLowerCase();
-    if (!this.#accounts.has(key)) this.#accounts.set(key, { debits: [], credits: [], held: [] });
+    if (!this.#accounts.has(key)) this.#accounts.set(key, { debits: [], credits: [], settledCreditCount: 0, held: [] });
     return this.#accounts.get(key)!;
   }
 

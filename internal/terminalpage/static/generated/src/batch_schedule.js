@@ -34,7 +34,7 @@ export class BatchSchedule {
             if (this.#getPayer(next).hasGap)
                 behindGap.push(next);
             else if (!this.#holdIfBlocked(next))
-                group.push(Object.assign(next, { isInGroup: true }));
+                group.push(Object.assign(next, { isInGroup: true, knownCreditCount: this.#getPayer(next).settledCreditCount }));
         }
         return { group, behindGap };
     }
@@ -67,9 +67,17 @@ export class BatchSchedule {
             payer.hasGap = hasGap;
             this.#releaseHeld(payer);
         }
-        this.#releaseIfFunded(this.#getAccount(settled.signed.payee));
+        const payee = this.#getAccount(settled.signed.payee);
+        payee.settledCreditCount++;
+        this.#releaseIfFunded(payee);
     }
     breakCycles() {
+        for (const account of this.#waiting) {
+            if (!account.blocker.isAlone && account.blocker.knownCreditCount < account.settledCreditCount)
+                this.#releaseHeld(account);
+        }
+        if (this.hasQueued)
+            return;
         const visited = new Set();
         for (const first of this.#waiting) {
             const path = [];
@@ -100,7 +108,7 @@ export class BatchSchedule {
     #getAccount(address) {
         const key = address.toLowerCase();
         if (!this.#accounts.has(key))
-            this.#accounts.set(key, { debits: [], credits: [], held: [] });
+            this.#accounts.set(key, { debits: [], credits: [], settledCreditCount: 0, held: [] });
         return this.#accounts.get(key);
     }
     #getPayer(debit) {
