@@ -223,6 +223,20 @@ func TestLastEpochOnASlowLinkFitsTheDefaultTimeout(t *testing.T) {
 	})
 }
 
+func TestReceiptOnASlowLinkFitsTheDefaultTimeout(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB590", "deadline exceeded") {
+		return
+	}
+	runWithLargeNetwork(t, func(t *testing.T, n *largeNetwork) {
+		proof := n.buildReceipt(payment.ID{1}, n.quorum)
+		c := newSlowLink().connectClient(t, n.buildConfig(), "https", routeRequests("/v1/status", n.serveQuery, func(writer http.ResponseWriter, _ *http.Request) {
+			writeJSON(writer, http.StatusOK, proof)
+		}))
+		_, err := c.FetchReceipt(t.Context(), proof.PaymentID)
+		require.NoError(t, err)
+	})
+}
+
 func TestSilentGatewayOnASlowLinkLosesTheProofLease(t *testing.T) {
 	runWithLargeNetwork(t, func(t *testing.T, n *largeNetwork) {
 		for _, finalityDelay := range []time.Duration{0, 4 * time.Second} {

@@ -21,4 +21,4 @@ The ping now follows 2.5 s of silence, and its timeout is shorter by as much, so
 | Verify a header by the commit votes of the terminal's own order, as a batch certificate does with 5.5 kB | Balances and sale starts would rest on a sample instead of a quorum (R22, R24) |
 | Take `last_epoch` from the gateways' claims | A low one lets former validators prove a payment of that sale (R22) |
 
-**Tests.** `TestReceiptOnASlowLinkIsFetchedOnce`, `TestLastEpochOnASlowLinkNeedsOneCertificate`, `slow_link.test.js`. `TestLastEpochOnASlowLinkFitsTheDefaultTimeout` is expected to fail.
+**Tests.** `TestReceiptOnASlowLinkIsFetchedOnce`, `TestLastEpochOnASlowLinkNeedsOneCertificate`, `slow_link.test.js`. `TestLastEpochOnASlowLinkFitsTheDefaultTimeout` and `TestReceiptOnASlowLinkFitsTheDefaultTimeout` are expected to fail.
