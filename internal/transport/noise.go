@@ -175,15 +175,18 @@ func (t *Transport) negotiateVersion(remote *peer, payload []byte) (uint8, error
 }
 
 func newSession(id uint32, version uint8, outbound, inbound *noise.CipherState) (*session, error) {
-	outboundAEAD, outboundError := newAEAD(outbound)
-	inboundAEAD, inboundError := newAEAD(inbound)
+	outboundAEAD, outboundError := newAEAD(outbound, version)
+	inboundAEAD, inboundError := newAEAD(inbound, version)
 	return &session{id: id, version: version, outbound: newDirectionCipher(outboundAEAD), inbound: newDirectionCipher(inboundAEAD)},
 		errors.Join(outboundError, inboundError)
 }
 
 // newAEAD takes the key out of state, because datagrams need explicit nonces.
-func newAEAD(state *noise.CipherState) (cipher.AEAD, error) {
+func newAEAD(state *noise.CipherState, version uint8) (cipher.AEAD, error) {
 	key := state.UnsafeKey()
+	if version >= wire.Version10 {
+		return newSIVCipher(key[:])
+	}
 	block, err := aes.NewCipher(key[:])
 	if err != nil {
 		return nil, err

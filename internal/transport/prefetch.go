@@ -15,7 +15,7 @@ import (
 
 const cacheLineBytes = 64
 
-// viewCipherMemory returns the bytes of the object behind aead, which never change.
+// viewCipherMemory returns the bytes of the object behind aead. Only the goroutine that uses aead may read them.
 func viewCipherMemory(aead cipher.AEAD) []byte {
 	value := reflect.ValueOf(aead)
 	if value.Kind() != reflect.Pointer {

@@ -13,7 +13,7 @@ import (
 
 // createOfflineTransport returns validator self of peerCount, without sockets or goroutines.
 func createOfflineTransport(self protocol.ValidatorIndex, peerCount int) *Transport {
-	offline := &Transport{socket: &datagramSocket{}, counters: &counters{}, config: Config{Self: self, PrivateKey: [32]byte{1: byte(self)}, Peers: make([]Peer, peerCount), MaxDatagramBytes: DefaultDatagramBytes},
+	offline := &Transport{socket: &datagramSocket{}, counters: &counters{}, config: Config{Self: self, PrivateKey: [32]byte{1: byte(self)}, Peers: make([]Peer, peerCount), MaxDatagramBytes: DefaultDatagramBytes, Versions: wire.GetSupportedVersions(), ReadInterval: defaultReadInterval},
 		peers: make([]peer, peerCount), inbox: newInbox()}
 	for index := range offline.peers {
 		offline.peers[index].index = protocol.ValidatorIndex(index)

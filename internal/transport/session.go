@@ -18,12 +18,12 @@ const (
 	replayWindowWords = 32
 )
 
-// directionCipher is AES-GCM for one direction, with the nonce encoding of Noise.
+// directionCipher is the cipher of one direction, with the nonce encoding of Noise.
 // The nonce is a field because a local array would escape to the heap on every call.
 type directionCipher struct {
 	aead   cipher.AEAD
 	memory []byte // of aead, only for prefetching
-	nonce  [12]byte
+	nonce  [nonceBytes]byte
 }
 
 func newDirectionCipher(aead cipher.AEAD) directionCipher {
@@ -38,7 +38,7 @@ func (c *directionCipher) encodeNonce(counter uint64) []byte {
 // session holds the keys of one completed handshake.
 type session struct {
 	id uint32
-	// version is the highest wire version of both peers. It selects the format of the frames, of which there is one.
+	// version is the highest wire version of both peers. It selects the cipher.
 	version uint8
 
 	// Owned by the sending goroutine.

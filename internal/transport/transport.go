@@ -1,7 +1,7 @@
 // Package transport carries authenticated, encrypted messages between the validators of one network.
 //
 // Outbound: Send -> sender goroutine (per-peer queues, statuses first, coalescing, fragmentation,
-// AES-GCM, link emulation) -> sendmmsg. Inbound: recvmmsg -> receiver goroutine (AES-GCM, replay
+// encryption, link emulation) -> sendmmsg. Inbound: recvmmsg -> receiver goroutine (decryption, replay
 // window, rate limits, reassembly) -> Receive. A third goroutine runs the Noise handshakes, and a fourth
 // probes the paths. Bulk messages use one TCP stream per peer and direction, and a fifth goroutine checks that TCP passes.
 // docs/formats/transport.md has the byte formats.
