@@ -179,15 +179,18 @@ func (m *Machine) OmitsStatuses(now, appliedAt time.Time) bool {
 		return false
 	}
 	for _, answer := range m.lostVotes.approvals {
-		if answer.IsRequired && !answer.CanExpire && now.Sub(answer.receivedAt) >= StalledNetworkTimeout {
+		if answer.IsRequired && !m.canExpire(answer) && now.Sub(answer.receivedAt) >= StalledNetworkTimeout {
 			return true
 		}
 	}
 	return false
 }
 
+// canExpire reports whether answer ends when its sender falls silent. That skips a validator with final payments, which only the operator can accept.
+func (m *Machine) canExpire(answer Approval) bool { return answer.CanExpire && !m.config.AwaitsOffline }
+
 // CheckApprovals returns an error if a prepare vote for proposal lacks an approval.
-// It skips a validator only without Config.AwaitsOffline, and if that has never answered this start. One that falls silent can be paused or restarting.
+// It skips a validator only without Config.AwaitsOffline, and if that has never answered this start, or is stale and has no veto. One that falls silent can be paused or restarting.
 func (m *Machine) CheckApprovals(proposal *checkpoint.Proposal) error {
 	state := &m.lostVotes
 	if !m.hasLostVotes() {
@@ -198,18 +201,20 @@ func (m *Machine) CheckApprovals(proposal *checkpoint.Proposal) error {
 	}
 	hasTimedOut := !m.config.AwaitsOffline && !state.quorumTime.IsZero() && m.env.GetTime().Sub(state.quorumTime) >= StalledNetworkTimeout
 	var missing []protocol.ValidatorIndex
+	isSkippable := false
 	for peer := protocol.ValidatorIndex(0); int(peer) < m.validatorCount && len(missing) < maxNamedValidators; peer++ {
 		answer, hasAnswered := state.approvals[peer]
-		hasExpired := answer.CanExpire && m.env.GetTime().Sub(answer.receivedAt) >= StalledNetworkTimeout
+		isSilent := m.env.GetTime().Sub(answer.receivedAt) >= StalledNetworkTimeout
+		hasExpired := m.canExpire(answer) && isSilent
 		if (!hasAnswered && !hasTimedOut) || (answer.IsRequired && !hasExpired && answer.ProposalHash != proposal.Hash) {
-			missing = append(missing, peer)
+			missing, isSkippable = append(missing, peer), isSkippable || !hasAnswered || answer.CanExpire && isSilent
 		}
 	}
 	if len(missing) == 0 {
 		return nil
 	}
 	advice := ""
-	if m.config.AwaitsOffline && len(state.approvals) < m.validatorCount {
+	if m.config.AwaitsOffline && isSkippable {
 		advice = "; start every validator, also on an empty directory, or vouch again with --skip-offline, which loses the payments that only offline ones hold"
 	}
 	return fmt.Errorf("it has lost votes, and validators %v, which can hold final payments, have not approved the proposal%s; see \"Stale disks\" in docs/operations.md", missing, advice)
