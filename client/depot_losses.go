@@ -28,8 +28,13 @@ func (d *depot) explainRefusal(ctx context.Context, fare *Fare, capture *Capture
 		if err != nil {
 			return err
 		}
-		classified := *capture
-		classifyRefusal(&classified, voucher, account, register, time.Now())
+		classified, now, grace := *capture, time.Now(), payment.CaptureGrace{}
+		if max(now.Unix(), account.Checkpoint.Cutoff.Unix()) >= int64(voucher.ExpiresAt) {
+			if grace, err = d.client.readCaptureGrace(ctx, account.Checkpoint.Number); err != nil {
+				return err
+			}
+		}
+		classifyRefusal(&classified, voucher, account, register, grace, now)
 		// An older checkpoint can lack the deposit that the voucher was signed for, or its capture. A register only rises.
 		if classified.Status != CaptureLost || account.hasCurrentCheckpoint && d.startTime.Sub(account.Checkpoint.Cutoff) <= maxClockOffset {
 			if *capture = classified; capture.Status == CaptureUnattributed {
@@ -44,7 +49,7 @@ func (d *depot) explainRefusal(ctx context.Context, fare *Fare, capture *Capture
 
 // classifyRefusal leaves capture unchanged if the voucher can be captured. The journal can be incomplete,
 // so a register that forbids the voucher proves no loss: its own capture can have set it.
-func classifyRefusal(capture *Capture, voucher *payment.Voucher, account, register Account, now time.Time) {
+func classifyRefusal(capture *Capture, voucher *payment.Voucher, account, register Account, grace payment.CaptureGrace, now time.Time) {
 	// From the expiry on, an honest owner releases the balance and uses the register again.
 	precedesExpiry := func(proven Account) bool {
 		return proven.Checkpoint.Cutoff.Add(checkpointTimeMargin).Unix() < int64(voucher.ExpiresAt)
@@ -55,7 +60,7 @@ func classifyRefusal(capture *Capture, voucher *payment.Voucher, account, regist
 		if capture.Status, capture.IsOwnerDishonest = CaptureUnattributed, isReused && precedesExpiry(register); isReused && !capture.IsOwnerDishonest {
 			capture.Loss = LossExpired
 		}
-	case max(now.Unix(), account.Checkpoint.Cutoff.Unix()) >= int64(voucher.ExpiresAt):
+	case grace.GetCaptureTime(uint64(max(now.Unix(), account.Checkpoint.Cutoff.Unix()))) >= voucher.ExpiresAt:
 		capture.Status, capture.Loss = CaptureLost, LossExpired
 	case account.Balance < capture.Amount:
 		capture.Status, capture.Loss, capture.IsOwnerDishonest = CaptureLost, LossUnfunded, precedesExpiry(account)

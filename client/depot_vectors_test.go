@@ -64,7 +64,7 @@ func TestDepotClassifiesRefusalsAsPublished(t *testing.T) {
 		capture := Capture{Amount: 200, Status: CaptureUnknown}
 		account := Account{Account: payment.Account{Balance: test.Balance}, Checkpoint: payment.Checkpoint{Cutoff: time.Unix(test.Cutoff, 0)}}
 		register := Account{Account: payment.Account{NextSequence: test.RegisterExpiry<<payment.VouchersPerRegister | test.RegisterBits}, Checkpoint: account.Checkpoint}
-		classifyRefusal(&capture, &payment.Voucher{Number: 33, ExpiresAt: 5000}, account, register, time.Unix(test.Now, 0))
+		classifyRefusal(&capture, &payment.Voucher{Number: 33, ExpiresAt: 5000}, account, register, payment.CaptureGrace{}, time.Unix(test.Now, 0))
 		require.Equal(t, test.Expected, fmt.Sprintf("%s/%s/%t", capture.Status, capture.Loss, capture.IsOwnerDishonest), "%+v", test)
 	}
 }

@@ -110,10 +110,13 @@ func (l *fakeLedger) executePayment(fields payment.Payment) (declineCode string)
 	if fields.IsOfReserve() {
 		_, isAllowed = fields.UpdateRegister(state.GetRegister(new(fields.GetRegister())))
 	}
+	isPast := func(seconds uint64) bool {
+		return isExpired(seconds) && (fields.Kind != payment.KindCapture || seconds <= state.GetCaptureGrace().GetCaptureTime(uint64(time.Now().Unix())))
+	}
 	switch status, _ := l.findOutcome(&fields); {
 	case status != payment.StatusPending:
 		return ""
-	case epoch > fields.LastEpoch || !fields.IsVoid() && isExpired(fields.ExpiresAt):
+	case epoch > fields.LastEpoch || !fields.IsVoid() && isPast(fields.ExpiresAt):
 		return "expired"
 	case fields.Kind == payment.KindRelease && (!isAllowed || !isExpired(fields.GetReleaseTime())):
 		return "reserve_locked"
@@ -128,7 +131,7 @@ func (l *fakeLedger) executePayment(fields payment.Payment) (declineCode string)
 	}
 	entry := payment.Signed{Payment: fields}
 	entry.Sequence, entry.LastEpoch = payer.NextSequence, state.GetHeader().Number+1 // The state counts payments, not epochs.
-	transition := state.Prepare(ledger.Input{Eligible: []*lane.Payment{new(lane.NewPayment(l.GetID(), &entry))}})
+	transition := state.Prepare(ledger.Input{TimeMillis: state.GetHeader().TimeMillis, Eligible: []*lane.Payment{new(lane.NewPayment(l.GetID(), &entry))}})
 	if state.Commit(transition); len(transition.Applied) == 0 {
 		return "deposit_too_small"
 	}

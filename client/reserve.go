@@ -98,6 +98,12 @@ func (c *Client) readAccountOrAbsence(ctx context.Context, address payment.Addre
 	return Account{}, errors.Join(fmt.Errorf("%w: %d gateways report that account %s does not exist, expected %d", ErrUnproven, reportCount, address, requiredCount), cause)
 }
 
+// readCaptureGrace returns the grace in a checkpoint of at least minCheckpoint.
+func (c *Client) readCaptureGrace(ctx context.Context, minCheckpoint uint64) (payment.CaptureGrace, error) {
+	register, err := c.readAccountOrAbsence(ctx, payment.GetCaptureGraceAddress(), minCheckpoint)
+	return payment.DecodeCaptureGrace(register.NextSequence), err
+}
+
 // GetReserve returns the proven balance and deadline of a reserve, in a checkpoint of at least minCheckpoint. Zero values have no proof.
 func (c *Client) GetReserve(ctx context.Context, reserve payment.Reserve, minCheckpoint uint64) (ReserveAccount, error) {
 	address := reserve.ComputeAddress()

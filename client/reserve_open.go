@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -115,9 +116,9 @@ func (o *reserveOpening) runStep(ctx context.Context, previous endedPayment) (en
 	switch {
 	case o.state.Lock != nil:
 		ended, err = o.sendLock(ctx, *o.state.Lock, true)
-	case hasOtherSigner && evidence.deadline > uint64(time.Now().Unix()):
+	case hasOtherSigner && evidence.deadline > evidence.grace.GetCaptureTime(uint64(time.Now().Unix())):
 		err = fmt.Errorf("%w: another reserve file, or a later copy of this one, signs its vouchers until %s; use that file, or repeat this after that time",
-			ErrReserveLocked, payment.FormatTime(evidence.deadline))
+			ErrReserveLocked, payment.FormatTime(max(evidence.deadline, evidence.grace.EndsAt)))
 	case hasOtherSigner && evidence.account.hasCurrentCheckpoint: // A checkpoint will soon show that its deadline has passed.
 		sleepFor(ctx, pollInterval)
 	case !hasOtherSigner && o.state.computeDeposit(o.amount) > 0:
@@ -166,6 +167,10 @@ func (o *reserveOpening) readEvidence(ctx context.Context, previous endedPayment
 	}
 	register, err := readRegister(ctx, payment.ComputeRegisterAddress(address, payment.DeadlineRegister), evidence.account.Checkpoint.Number)
 	evidence.deadline = register.NextSequence
+	isExpired := func(expiresAt uint64) bool { return int64(expiresAt) <= evidence.account.Checkpoint.Cutoff.Unix() }
+	if err == nil && (isExpired(evidence.deadline) || slices.ContainsFunc(o.state.Registers, func(own registerRecord) bool { return isExpired(own.ExpiresAt) })) {
+		evidence.grace, err = c.readCaptureGrace(ctx, evidence.account.Checkpoint.Number)
+	}
 	return evidence, err
 }
 

@@ -27,6 +27,8 @@ type reserveState struct {
 	// Balance is that of Checkpoint.
 	Checkpoint payment.Checkpoint `json:"checkpoint"`
 	Balance    uint64             `json:"balance,string"`
+	// GraceEndsAt is 0, or the end of a payment.CaptureGrace that Checkpoint or a later one has.
+	GraceEndsAt uint64 `json:"grace_ends_at,omitempty"`
 	// Deadline is that of the latest lock of this file, which signs only vouchers that expire by then. It is 0 while another file can sign.
 	Deadline    uint64               `json:"deadline"`
 	Endorsement *payment.Endorsement `json:"endorsement,omitempty"`
@@ -83,6 +85,8 @@ type reserveEvidence struct {
 	registers map[int]uint64
 	account   Account
 	deadline  uint64
+	// grace is read last, and only if a deadline has passed.
+	grace payment.CaptureGrace
 }
 
 // decodeReserveState migrates a file of the first format.
@@ -125,7 +129,7 @@ func (s *reserveState) computeDeposit(amount uint64) uint64 {
 
 // hasPassed reports whether Checkpoint holds every capture of a voucher with that expiry.
 func (s *reserveState) hasPassed(expiresAt uint64) bool {
-	return s.Checkpoint.Cutoff.Add(-checkpointTimeMargin).Unix() > int64(expiresAt)
+	return s.Checkpoint.Cutoff.Add(-checkpointTimeMargin).Unix() > int64(max(expiresAt, s.GraceEndsAt))
 }
 
 // takeNumber returns an unused voucher number. It reuses a register only after its vouchers have expired (R25).
@@ -221,7 +225,7 @@ func (s *reserveState) applyEvidence(evidence *reserveEvidence, now time.Time) (
 		return false
 	}
 	if evidence.account.Checkpoint.Number >= s.Checkpoint.Number {
-		s.Checkpoint, s.Balance = evidence.account.Checkpoint, evidence.account.Balance
+		s.Checkpoint, s.Balance, s.GraceEndsAt = evidence.account.Checkpoint, evidence.account.Balance, evidence.grace.EndsAt
 	}
 	if s.Deposit != nil && s.Balance >= s.Deposit.TargetBalance {
 		s.Deposit = nil
@@ -242,7 +246,7 @@ func (s *reserveState) applyEvidence(evidence *reserveEvidence, now time.Time) (
 // hasForeignLock ignores the claim of a file that has lost against this one.
 func (s *reserveState) hasForeignLock(evidence *reserveEvidence, now time.Time) bool {
 	isLostClaim := int64(s.Deadline) > now.Unix() && int64(evidence.deadline) <= now.Add(claimLifetime+maxCheckpointAge).Unix()
-	return evidence.deadline > s.Deadline && int64(evidence.deadline) >= evidence.account.Checkpoint.Cutoff.Unix() && !isLostClaim
+	return evidence.deadline > s.Deadline && evidence.deadline >= evidence.grace.GetCaptureTime(uint64(evidence.account.Checkpoint.Cutoff.Unix())) && !isLostClaim
 }
 
 // hasForeignCapture reports whether a register has an unexpired number that this file has not signed.

@@ -227,7 +227,7 @@ func (w *rowWriter) resolveIndex(index uint32, key *payment.Address) uint32 {
 	return index
 }
 
-// setPayments sets the record of the state's last checkpoint, and returns the accounts of its payments.
+// setPayments sets the record of the state's last checkpoint, and returns the accounts that it can have changed.
 func (w *rowWriter) setPayments(applied []*lane.Payment) (changed []uint32) {
 	rows, changed := make([]paymentRow, len(applied)), make([]uint32, 0, 2*len(applied))
 	for leafIndex, spend := range applied {
@@ -238,6 +238,9 @@ func (w *rowWriter) setPayments(applied []*lane.Payment) (changed []uint32) {
 				changed = append(changed, register)
 			}
 		}
+	}
+	if w.state.GetHeader().TimeMillis/1000 < w.state.GetCaptureGrace().EndsAt { // No other checkpoint changes the grace.
+		changed = append(changed, w.resolveIndex(lane.NoIndex, new(payment.GetCaptureGraceAddress())))
 	}
 	w.setRecord(w.state.GetHeader().Number, rows)
 	return changed

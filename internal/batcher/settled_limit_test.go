@@ -22,7 +22,7 @@ func TestRangedPaymentIsPackedNearTheLimitOfTheSettledSet(t *testing.T) {
 		f := newFixture(t)
 		header := *f.Ledger.GetHeader()
 		header.SettledCount = settledCount
-		target := Target{Epoch: validatortest.OpenEpoch, Rules: checkpoint.GetLaneRules(f.Members, &header, 1)}
+		target := Target{Epoch: validatortest.OpenEpoch, Rules: checkpoint.GetLaneRules(f.Members, &header, f.Ledger.GetCaptureGrace(), 1)}
 		f.forwardPayments(1, f.createRanged(1, 1))
 		f.batcher.PackPayments(f.Now, target, 100, func(_ time.Time, packed []lane.Payment) { packedCount += len(packed) })
 		f.RunJobs()

@@ -13,6 +13,7 @@ import (
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/payment"
 )
 
 // newSigningKeyrings returns an Ed25519 keyring for each of validatorCount validators.
@@ -72,7 +73,7 @@ func BenchmarkProposal(b *testing.B) {
 		})
 		b.Run(fmt.Sprintf("contested=%d/verify", contestedCount), func(b *testing.B) {
 			for b.Loop() {
-				_, err := VerifyProposal(f.members, keyrings[0], nil, f.previous, nil, encoded)
+				_, err := VerifyProposal(f.members, keyrings[0], nil, f.previous, payment.CaptureGrace{}, nil, encoded)
 				require.NoError(b, err)
 			}
 		})

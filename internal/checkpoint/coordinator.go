@@ -14,6 +14,7 @@ import (
 	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
 )
 
 // viewWindow is the number of views above the timer view whose leaders' payloads are accepted.
@@ -64,6 +65,8 @@ type Config struct {
 	Actions  *protocol.Actions
 	Previous *ledger.Header   // the last applied snapshot
 	Keys     lane.Authorities // of the accounts of Previous; called inside jobs
+	// CaptureGrace is that of Previous.
+	CaptureGrace payment.CaptureGrace
 	// PreviousBundle formed Previous, and is nil after a start. Peers that lack a part of it can still request that.
 	PreviousBundle *Bundle
 	Lanes          Lanes

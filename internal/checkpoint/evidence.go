@@ -9,6 +9,7 @@ import (
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
 )
 
 // A batcher is banned on either of two proofs: two signed headers of one height, or one signed batch that
@@ -17,15 +18,16 @@ import (
 // invalidBatchSenderCount is the expected number of copies that a leader gets of a batch that every validator holds.
 const invalidBatchSenderCount = 32
 
-// GetLaneRules returns the rules of the closing epoch (epochOffset 0) or the open one (1) of the applied snapshot.
+// GetLaneRules returns the rules of the closing epoch (epochOffset 0) or the open one (1) of the applied snapshot, which has grace.
 // R11: checkpoint e-2 gives the time for epoch e.
-func GetLaneRules(members *membership.Configuration, applied *ledger.Header, epochOffset int) lane.Rules {
+func GetLaneRules(members *membership.Configuration, applied *ledger.Header, grace payment.CaptureGrace, epochOffset int) lane.Rules {
 	settledCount := [2]uint32{applied.PreviousSettledCount, applied.SettledCount}[epochOffset]
 	return lane.Rules{
 		NetworkID: members.NetworkID, MaxBatchPayments: members.MaxBatchPayments, MaxEpochBatches: members.MaxEpochBatches,
 		AccountCount: [2]uint32{applied.PreviousAccountCount, applied.AccountCount}[epochOffset],
 		TimeMillis:   [2]uint64{applied.PreviousTimeMillis, applied.TimeMillis}[epochOffset],
 
+		CaptureGrace:      grace,
 		TimeFloorMillis:   applied.GetTimeFloorMillis(epochOffset),
 		MaxBatchRecords:   max(0, ledger.MaxSettledCount-int(settledCount)) / (members.LaneCount * members.MaxEpochBatches),
 		AllowsSecretVoids: !applied.IsVersion2() || epochOffset == 0 && applied.UpgradeNumber == applied.Number,
@@ -69,12 +71,12 @@ func verifyForkProof(keyring protocol.Keyring, previous *ledger.Header, proof Fo
 }
 
 // isSignedInvalidBatch runs in a job. It reports whether the batcher has signed sealed and sealed breaks the rules of its epoch.
-func isSignedInvalidBatch(members *membership.Configuration, keyring protocol.Keyring, keys lane.Authorities, previous *ledger.Header, sealed *lane.Sealed) bool {
+func isSignedInvalidBatch(members *membership.Configuration, keyring protocol.Keyring, keys lane.Authorities, previous *ledger.Header, grace payment.CaptureGrace, sealed *lane.Sealed) bool {
 	batcher, isKnown := findBatcher(previous, &sealed.Header)
 	if !isKnown || !keyring.Verify(protocol.SignedDigest{Signer: batcher, Digest: sealed.Hash, Signature: sealed.Signature}) {
 		return false
 	}
-	batch, err := GetLaneRules(members, previous, int(sealed.Epoch-previous.Number-1)).DecodeBatch(sealed, keys)
+	batch, err := GetLaneRules(members, previous, grace, int(sealed.Epoch-previous.Number-1)).DecodeBatch(sealed, keys)
 	return err != nil || !batch.VerifySignatures()
 }
 
@@ -121,7 +123,7 @@ func (c *Coordinator) handleInvalidBatch(from protocol.ValidatorIndex, view uint
 	}
 	pool.isVerifyingBatch = true
 	c.startJob(func() protocol.Completion {
-		isProven := isSignedInvalidBatch(members, c.config.Keyring, c.config.Keys, c.config.Previous, sealed)
+		isProven := isSignedInvalidBatch(members, c.config.Keyring, c.config.Keys, c.config.Previous, c.config.CaptureGrace, sealed)
 		return func(time.Time) {
 			if pool.isVerifyingBatch = false; isProven {
 				pool.invalidBatch = sealed

@@ -119,7 +119,7 @@ func (f fixture) buildDraft(reports []Report, chains ...[]*lane.Batch) *Draft {
 }
 
 func (f fixture) verifyDraft(draft *Draft) (*Proposal, error) {
-	return VerifyProposal(f.members, getKeyring(0), nil, f.previous, ledger.NewState(f.genesis, getTestAccounts()), draft.Encode())
+	return VerifyProposal(f.members, getKeyring(0), nil, f.previous, payment.CaptureGrace{}, ledger.NewState(f.genesis, getTestAccounts()), draft.Encode())
 }
 
 // signQuorum returns the votes of the first signerCount validators.

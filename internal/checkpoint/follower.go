@@ -164,7 +164,7 @@ func (c *Coordinator) verifyEnvelopeProposal(envelope *Envelope) (*Proposal, err
 	if envelope.Lock != nil && envelope.Lock.ProposalHash == ComputeProposalHash(config.Members.NetworkID, envelope.Proposal) {
 		return DecodeProposal(config.Members, config.Cache, envelope.Proposal)
 	}
-	return VerifyProposal(config.Members, config.Keyring, config.Cache, config.Previous, config.Keys, envelope.Proposal)
+	return VerifyProposal(config.Members, config.Keyring, config.Cache, config.Previous, config.CaptureGrace, config.Keys, envelope.Proposal)
 }
 
 // verifyQuorum runs in a job. It reports whether certificate is a quorum of votes of phase for this checkpoint.

@@ -7,6 +7,7 @@ import (
 
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/payment"
 )
 
 // A validator that judged a batch of epoch e differently after checkpoint e-1 could get an honest batcher banned.
@@ -15,7 +16,7 @@ func TestSecretVoidsEndInTheSameEpochForBothSnapshots(t *testing.T) {
 	for _, header := range []ledger.Header{{Number: 4}, {Number: 5, UpgradeNumber: 5}, {Number: 6, UpgradeNumber: 5}} {
 		for offset := range 2 {
 			epoch := header.Number + 1 + uint64(offset)
-			require.Equal(t, epoch <= 6, GetLaneRules(members, &header, offset).AllowsSecretVoids, "epoch %d", epoch)
+			require.Equal(t, epoch <= 6, GetLaneRules(members, &header, payment.CaptureGrace{}, offset).AllowsSecretVoids, "epoch %d", epoch)
 		}
 	}
 }
@@ -23,6 +24,6 @@ func TestSecretVoidsEndInTheSameEpochForBothSnapshots(t *testing.T) {
 func TestBatchesOfAnEpochCannotExceedTheFreeSettledRecords(t *testing.T) {
 	members := &membership.Configuration{LaneCount: 8, MaxEpochBatches: 100}
 	header := &ledger.Header{Number: 9, UpgradeNumber: 5, PreviousSettledCount: ledger.MaxSettledCount - 2399, SettledCount: ledger.MaxSettledCount + 800}
-	require.Equal(t, 2, GetLaneRules(members, header, 0).MaxBatchRecords)
-	require.Zero(t, GetLaneRules(members, header, 1).MaxBatchRecords)
+	require.Equal(t, 2, GetLaneRules(members, header, payment.CaptureGrace{}, 0).MaxBatchRecords)
+	require.Zero(t, GetLaneRules(members, header, payment.CaptureGrace{}, 1).MaxBatchRecords)
 }

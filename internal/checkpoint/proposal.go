@@ -51,8 +51,8 @@ func DecodeProposal(members *membership.Configuration, cache protocol.Cache, enc
 	return checkProposal(members, cache, "checkpoint/decode", encoded, func(*Draft) error { return nil })
 }
 
-// VerifyProposal checks every condition for a vote on a proposal that follows the snapshot previous.
-func VerifyProposal(members *membership.Configuration, keyring protocol.Keyring, cache protocol.Cache, previous *ledger.Header, keys lane.Authorities, encoded []byte) (*Proposal, error) {
+// VerifyProposal checks every condition for a vote on a proposal that follows the snapshot previous, which has grace.
+func VerifyProposal(members *membership.Configuration, keyring protocol.Keyring, cache protocol.Cache, previous *ledger.Header, grace payment.CaptureGrace, keys lane.Authorities, encoded []byte) (*Proposal, error) {
 	root := previous.ComputeRoot()
 	return checkProposal(members, cache, "checkpoint/verify/"+string(root[:]), encoded, func(draft *Draft) error {
 		// R12: a proposal gets no vote from a validator with another root.
@@ -64,7 +64,7 @@ func VerifyProposal(members *membership.Configuration, keyring protocol.Keyring,
 				return fmt.Errorf("fork proof %d of the proposal is invalid", index)
 			}
 		}
-		if sealed := draft.InvalidBatch; sealed != nil && !isSignedInvalidBatch(members, keyring, keys, previous, sealed) {
+		if sealed := draft.InvalidBatch; sealed != nil && !isSignedInvalidBatch(members, keyring, keys, previous, grace, sealed) {
 			return fmt.Errorf("accused batch of epoch %d, lane %d, height %d is valid or not signed by its batcher", sealed.Epoch, sealed.Lane, sealed.Height)
 		}
 		if !agreement.VerifySignatures(keyring, draft.listSignatures(members.NetworkID), draft.Response) {

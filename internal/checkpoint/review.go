@@ -180,7 +180,7 @@ func (c *Coordinator) verifyProvisionalBatches(held *heldProposal) bool {
 	unverified = slices.Clip(unverified[:min(len(unverified), maxJobBatches)])
 	c.review.isVerifying = true
 	c.startJob(func() protocol.Completion {
-		rules, verdicts := GetLaneRules(c.config.Members, c.config.Previous, 0), make([]bool, len(unverified))
+		rules, verdicts := GetLaneRules(c.config.Members, c.config.Previous, c.config.CaptureGrace, 0), make([]bool, len(unverified))
 		for index, sealed := range unverified {
 			batch, err := rules.DecodeBatch(sealed, c.config.Keys)
 			verdicts[index] = err == nil && batch.VerifySignatures()

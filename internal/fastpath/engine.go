@@ -72,7 +72,7 @@ type Config struct {
 	Self    protocol.ValidatorIndex
 	Keyring protocol.Keyring
 	Cache   protocol.Cache
-	Ledger  lane.Authorities
+	Ledger  ledger.Ledger
 	Actions *protocol.Actions
 	Egress  *egress.Scheduler
 	// Random has a secret seed.

@@ -53,7 +53,7 @@ func (e *Engine) newEpoch(now time.Time, offset int) *Epoch {
 	epoch := &Epoch{
 		number: e.env.GetHeader().Number + 1 + uint64(offset), batchers: e.env.GetHeader().Schedule.Batchers[offset], openedAt: now,
 		lanes: make([]liveLane, members.LaneCount), ownPayments: map[protocol.Hash][]lane.Payment{},
-		rules: checkpoint.GetLaneRules(members, e.env.GetHeader(), offset),
+		rules: checkpoint.GetLaneRules(members, e.env.GetHeader(), e.config.Ledger.GetCaptureGrace(), offset),
 	}
 	for index := range epoch.lanes {
 		epoch.lanes[index].budget = epoch.rules.NewBudget(now.Add(-budgetSlack), ownBurstTime+budgetSlack)

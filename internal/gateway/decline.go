@@ -68,5 +68,6 @@ func (g *Gateway) needsDecline(now time.Time, tracked *trackedPayment) bool {
 	if !candidate.IsRanged() {
 		now = now.Add(-maxBlockedTime)
 	}
-	return g.config.Tracker.IsUnpayable(candidate) || g.checkAuthority(candidate) == DeclineWrongSigner || lane.IsExpired(candidate.ExpiresAt, uint64(now.UnixMilli()))
+	return g.config.Tracker.IsUnpayable(candidate) || g.checkAuthority(candidate) == DeclineWrongSigner ||
+		lane.IsExpired(candidate.ExpiresAt, uint64(now.UnixMilli())) && g.isExpired(now, candidate)
 }

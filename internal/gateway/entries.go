@@ -52,7 +52,11 @@ func (g *Gateway) isInHistory(candidate *lane.Payment) bool {
 
 // checkEntry returns why no batch of the open epoch can hold a payment or the entry of a void.
 func (g *Gateway) checkEntry(entry *lane.Payment) error {
-	return g.getOpenRules().CheckEntry(entry, g.config.Ledger.GetHeader().Number+2)
+	rules := g.getOpenRules()
+	if entry.IsOfReserve() { // No other payment needs that lookup.
+		rules.CaptureGrace = g.config.Ledger.GetCaptureGrace()
+	}
+	return rules.CheckEntry(entry, g.config.Ledger.GetHeader().Number+2)
 }
 
 // getOpenRules returns the rules of the open epoch that concern a single entry.
@@ -63,7 +67,8 @@ func (g *Gateway) getOpenRules() lane.Rules {
 
 // isExpired reports whether a payment has expired for the open epoch or by the local clock.
 func (g *Gateway) isExpired(now time.Time, candidate *lane.Payment) bool {
-	return lane.IsExpired(candidate.ExpiresAt, uint64(now.UnixMilli())) || errors.Is(g.checkEntry(candidate), lane.ErrExpired)
+	return lane.IsExpired(candidate.ExpiresAt, uint64(now.UnixMilli())) && lane.ExpiresByClock(candidate, g.config.Members.ProtocolVersion) ||
+		errors.Is(g.checkEntry(candidate), lane.ErrExpired)
 }
 
 // canApply reports whether an entry of the payment in the open epoch could become final.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"voltra.dev/voltra/internal/edverify"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -17,6 +18,7 @@ type Rules struct {
 	AccountCount     uint32
 	TimeMillis       uint64
 	TimeFloorMillis  uint64
+	CaptureGrace     payment.CaptureGrace
 	// MaxBatchRecords limits the sum of Payment.CountRecords in one batch, and so the size of the settled set (R17).
 	MaxBatchRecords int
 	// AllowsSecretVoids holds while checkpoint e-2 has a header of version 1, so that an upgrade makes no signed batch invalid.
@@ -27,11 +29,17 @@ type Rules struct {
 var (
 	ErrExpired         = errors.New("expires_at is not after the checkpoint time, or last_epoch is before the epoch")
 	ErrLastEpochTooFar = fmt.Errorf("last_epoch is more than %d epochs ahead", payment.MaxLifetimeEpochs)
-	ErrReserveLocked   = errors.New("the time floor has not reached the time that the release names")
+	ErrReserveLocked   = errors.New("the time floor has not reached the time that the release names, or captures have a grace after an outage")
 )
 
 // IsExpired reports whether a payment with the given expires_at is expired at a checkpoint time (R11).
 func IsExpired(expiresAt, timeMillis uint64) bool { return expiresAt <= timeMillis/1000 }
+
+// ExpiresByClock reports whether a validator's own clock can expire entry (R11). A void gives an expired payment its refusal.
+// From wire version 10 on, only checkpoints expire a capture, because the next one can start a grace (R25).
+func ExpiresByClock(entry *Payment, wireVersion int) bool {
+	return !entry.IsVoid() && (entry.Kind != payment.KindCapture || wireVersion < wire.Version10)
+}
 
 // IsPastDeadline reports whether neither spend nor its void can have an entry in epoch or a later one (R6).
 // timeFloorMillis is that of checkpoint epoch-2.
@@ -44,7 +52,11 @@ func IsPastDeadline(spend *payment.Payment, epoch, timeFloorMillis uint64) bool 
 
 // CheckEntry returns why a batch of epoch, which is that of the rules, cannot hold a payment or the entry of a void.
 func (r Rules) CheckEntry(entry *Payment, epoch uint64) error {
-	if IsPastDeadline(&entry.Payment, epoch, r.TimeFloorMillis) || !entry.IsVoid() && IsExpired(entry.ExpiresAt, r.TimeMillis) {
+	timeMillis := r.TimeMillis
+	if entry.Kind == payment.KindCapture { // R25
+		timeMillis = r.getCaptureTimeMillis()
+	}
+	if IsPastDeadline(&entry.Payment, epoch, r.TimeFloorMillis) || !entry.IsVoid() && IsExpired(entry.ExpiresAt, timeMillis) {
 		return ErrExpired
 	}
 	lastEpoch := entry.LastEpoch
@@ -54,10 +66,22 @@ func (r Rules) CheckEntry(entry *Payment, epoch uint64) error {
 	if lastEpoch > epoch+payment.MaxLifetimeEpochs {
 		return ErrLastEpochTooFar
 	}
-	if entry.Kind == payment.KindRelease && !IsExpired(entry.GetReleaseTime(), r.TimeFloorMillis) { // R25
+	if entry.Kind == payment.KindRelease && !IsExpired(entry.GetReleaseTime(), r.getReleaseTimeMillis()) { // R25
 		return ErrReserveLocked
 	}
 	return nil
+}
+
+func (r Rules) getCaptureTimeMillis() uint64 {
+	return 1000 * r.CaptureGrace.GetCaptureTime(r.TimeMillis/1000)
+}
+
+// getReleaseTimeMillis returns the latest time that a release can name.
+func (r Rules) getReleaseTimeMillis() uint64 {
+	if r.TimeMillis/1000 < r.CaptureGrace.EndsAt {
+		return min(r.TimeFloorMillis, 1000*r.CaptureGrace.StartsAt)
+	}
+	return r.TimeFloorMillis
 }
 
 // DecodeBatch decodes sealed and checks the caps, the expiries and the signers. The batch is valid

@@ -49,7 +49,7 @@ func BenchmarkDependencyChains(b *testing.B) {
 		for name, eligible := range buildDependencyChains(count) {
 			b.Run(fmt.Sprintf("%s/payments=%d", name, count), func(b *testing.B) {
 				for b.Loop() {
-					executePayments(state, &state.memory, eligible)
+					executePayments(state, &state.memory, eligible, registerValues{})
 				}
 			})
 		}

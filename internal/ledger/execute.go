@@ -80,11 +80,12 @@ type executionResult struct {
 
 // ListApplicable implements Ledger.
 func (s *State) ListApplicable(eligible []*lane.Payment) []*lane.Payment {
-	return executePayments(s, &executionMemory{}, eligible).applied
+	return executePayments(s, &executionMemory{}, eligible, registerValues{}).applied
 }
 
 // executePayments computes the effect of eligible on the committed state in O(p log p) time. It modifies no account.
-func executePayments(state *State, memory *executionMemory, eligible []*lane.Payment) executionResult {
+// The result also sets registers, which no payment reads.
+func executePayments(state *State, memory *executionMemory, eligible []*lane.Payment, registers registerValues) executionResult {
 	e := &execution{executionMemory: memory, state: state, eligible: eligible}
 	e.resolveAccounts()
 	e.sortBuffer = reuseArray(e.sortBuffer, len(e.references))
@@ -100,7 +101,7 @@ func executePayments(state *State, memory *executionMemory, eligible []*lane.Pay
 		}
 	}
 	result := e.collectResult()
-	e.writeRegisters(&result)
+	e.writeRegisters(&result, registers)
 	state.orderKeyRecords(&result)
 	return result
 }

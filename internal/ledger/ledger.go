@@ -53,6 +53,8 @@ type Ledger interface {
 	GetAccount(index uint32) Account
 	// GetRegister returns the value of a reserve's register (R25). It runs like GetAccount.
 	GetRegister(address *payment.Address) uint64
+	// GetCaptureGrace returns the grace of both live epochs (R25). It runs like GetAccount.
+	GetCaptureGrace() payment.CaptureGrace
 	// GetRequestState returns what the settled set records about a request of an account. It runs like GetAccount.
 	GetRequestState(payerIndex uint32, key payment.RequestKey) RequestState
 	// PrefetchRequest loads into the cache what GetRequestState reads first. The caller must keep the result alive.

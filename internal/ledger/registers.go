@@ -46,9 +46,8 @@ func (e *execution) excludeForbiddenSpends() {
 	}
 }
 
-// writeRegisters adds to result the registers that its applied payments raise. New ones follow the accounts that payments create.
-func (e *execution) writeRegisters(result *executionResult) {
-	registers := registerValues{}
+// writeRegisters adds to result registers, and those that its applied payments raise. New ones follow the accounts that payments create.
+func (e *execution) writeRegisters(result *executionResult, registers registerValues) {
 	for _, kept := range e.spends {
 		if kept.isApplied && kept.isOfReserve {
 			registers.applyPayment(e.state, e.eligible[kept.position])

@@ -147,8 +147,9 @@ func (s *State) Prepare(input Input) *Transition {
 	if s.getPending() != nil {
 		panic("ledger: Prepare called before the Commit of the previous transition")
 	}
-	previous := s.GetHeader()
-	result := executePayments(s, &s.memory, input.Eligible)
+	previous, registers := s.GetHeader(), registerValues{}
+	s.advanceCaptureGrace(registers, input.TimeMillis)
+	result := executePayments(s, &s.memory, input.Eligible, registers)
 	header := &Header{
 		NetworkID: previous.NetworkID, Number: previous.Number + 1, TotalSupply: previous.TotalSupply,
 		TimeMillis: input.TimeMillis, PreviousTimeMillis: previous.TimeMillis,

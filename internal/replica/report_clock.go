@@ -26,16 +26,15 @@ func (r *Replica) buildTimedReport(now time.Time) checkpoint.Report {
 	return report
 }
 
-// hasExpired is false for a void, because that gives an expired payment its refusal.
-func hasExpired(entry *lane.Payment, nowMillis uint64) bool {
-	return lane.IsExpired(entry.ExpiresAt, nowMillis) && !entry.IsVoid()
+func (r *Replica) hasExpired(entry *lane.Payment, nowMillis uint64) bool {
+	return lane.IsExpired(entry.ExpiresAt, nowMillis) && lane.ExpiresByClock(entry, r.members.ProtocolVersion)
 }
 
 // listExpiredEntries returns the indexes of the payments of batch that have expired by the network clock, and so get no vote (R11).
 func (r *Replica) listExpiredEntries(batch *lane.Batch) (indexes []int) {
 	nowMillis := r.networkClock.ReadLatestMillis(r.now)
 	for index := range batch.Payments {
-		if hasExpired(&batch.Payments[index], nowMillis) {
+		if r.hasExpired(&batch.Payments[index], nowMillis) {
 			indexes = append(indexes, index)
 		}
 	}

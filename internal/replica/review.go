@@ -111,7 +111,7 @@ func (p *proposalReviewer) findObjection(proposalHash protocol.Hash, batch *lane
 		return ""
 	}
 	// Without a register, one reported lock can be all that shows a final payment after undetected rollbacks.
-	if isUnconfirmed && r.config.HasRegister && !locks.IsLocked(spend) && hasExpired(spend, r.networkClock.ReadLatestMillis(r.now)) {
+	if isUnconfirmed && r.config.HasRegister && !locks.IsLocked(spend) && r.hasExpired(spend, r.networkClock.ReadLatestMillis(r.now)) {
 		return "it has expired without the votes of over a fifth of the validators"
 	}
 	// R8 shows that a rival which the proposal excludes is never decided.

@@ -1,15 +1,22 @@
 # KB1614: an outage across the deadline costs the operator its fares
 
-**Found** by a model's audit, and repeated by a model tester on five validator processes: all 10.00 were lost, and the rider released them. **It is open.**
+**Found** by a model's audit, and repeated by a model tester on five validator processes: all 10.00 were lost, and the rider released them.
 
-**Cause.** A capture expires by the checkpoint's time, which goes on during an outage. Readers keep a margin of 48 hours, so it takes a longer outage, or a depot that has used most of the margin.
+**Cause.** A capture expired by the checkpoint's time, which goes on during an outage.
 
-No fix was built. These were examined by argument:
+**Invariant.** An outage takes no time from an operator: a voucher that could be captured at its start can be for as long again after its end, up to 48 hours.
 
-| Option | Why not |
+**Fix.** From wire version 10 on, a step of 10 s between two checkpoint times writes a [grace](../../docs/safety.md#reserves) into one register of the network. Captures and releases both follow it.
+It is an account, so the header keeps its format, and both SDKs read it with an ordinary proof before they forget a voucher, reuse a register or report a fare as expired.
+
+| Rejected by argument | Why |
 |---|---|
-| Captures until the release | The rider can release in the first checkpoint after the outage. A released wallet also forgets an expired voucher and reuses its register, so a late capture would overdraw an honest rider |
-| Captures expire by the time floor | That lags only after a restart of most validators, and not while a quorum is paused or cut off |
-| A number of checkpoints after the deadline, for captures and before releases | It works, but the ledger must then keep the first checkpoint after each deadline, and wallets must know the rule before vouchers use it. That needs a new kind of voucher |
+| Captures until the release | The rider can release in the first checkpoint after the outage, and a wallet could never forget a voucher |
+| Captures expire by the time floor | That lags only after a restart of most validators. Limiting its step would delay every refusal and statement after a stall |
+| A grace counted in epochs | Faulty seats can shorten those |
+| A field in the header, or in the governance state | Released SDKs could not read the header, and wallets do not read that state |
 
-**Test:** `TestFareIsCapturedAfterAnOutageAcrossItsDeadline`, expected to fail.
+**Cost.** Releases, and new files of an expired reserve, wait for the grace: 48 hours after clocks that were far ahead. An `open` after a deadline and an expired fare need one more read.
+A wallet of wire version 9 does not know the grace. If it opens its next term within one, it can count a late capture's money as available, or use that voucher's register again.
+
+**Tests.** `TestFareIsCapturedAfterAnOutageAcrossItsDeadline`, which was the expected failure, `TestGraceDelaysAReleaseAndEndsAfterTheDurationOfTheOutage`, the files `capture_grace_test.go`, and two tests in `reserve_faults.test.js`.

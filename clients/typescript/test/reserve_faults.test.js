@@ -27,6 +27,28 @@ test("an old storage signs nothing beside a new one", async (context) => {
   await ledger.fundReserve(older, 2000n, HOUR_SECONDS);
 });
 
+test("KB1614: a reserve keeps its expired vouchers during a grace", async (context) => {
+  const ledger = await startLedger(context);
+  const wallet = await ledger.openStorage();
+  await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS);
+  const expired = await takeFare(wallet, 1500n);
+  ledger.passOutage(2 * HOUR_SECONDS);
+  await assert.rejects(ledger.fundReserve(await ledger.openStorage(), 2000n, HOUR_SECONDS), { code: "locked" });
+  await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS);
+  assert.equal(await ledger.captureFares([await takeFare(wallet, 2000n)]), "captured 2000");
+  assert.equal(await ledger.captureFares([expired]), "captured 1500");
+});
+
+test("KB1614: a depot reports no expiry during a grace", async (context) => {
+  const ledger = await startLedger(context);
+  const wallet = await ledger.openStorage();
+  await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS);
+  const fare = await takeFare(wallet, 1500n);
+  ledger.passOutage(2 * HOUR_SECONDS);
+  ledger.balance = 1000n;
+  assert.equal(await ledger.captureFares([fare]), "lost unfunded 1500");
+});
+
 test("a restored or damaged storage signs no number again", async (context) => {
   const [ledger, storage] = [await startLedger(context), createStorage()];
   const original = await ledger.openStorage(storage);

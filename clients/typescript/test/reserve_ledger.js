@@ -1,7 +1,8 @@
 // A gateway that applies the payments of one reserve at once, and proves the result in checkpoint 7.
 import { json } from "node:stream/consumers";
 import * as voltra from "../dist/index.js";
-import { DEADLINE_REGISTER, computeRegisterAddress, getRegisterIndex, isCapturable } from "../dist/reserve/payments.js";
+import { encodeAddress } from "../dist/address.js";
+import { DEADLINE_REGISTER, computeRegisterAddress, getCaptureTime, getRegisterIndex, isCapturable } from "../dist/reserve/payments.js";
 import { attestOutcome, buildReceipt, network, proveAccounts, startGateways } from "./fixture.js";
 import { createStorage } from "./memory_storage.js";
 
@@ -18,13 +19,14 @@ export async function startLedger(context) {
   const applyPayment = ({ amount, expiresAt, ranged: { kind, nonce } }) => {
     const index = kind === "lock" ? DEADLINE_REGISTER : getRegisterIndex(nonce);
     const [value, expiry] = [ledger.registers.get(index) ?? 0n, BigInt(expiresAt)];
-    if (amount > ledger.balance || expiresAt <= getNowSeconds() || (kind === "capture" && !isCapturable({ number: nonce, expiresAt }, value))) return false;
+    if (amount > ledger.balance || expiresAt <= getCaptureTime(ledger.grace, getNowSeconds()) || (kind === "capture" && !isCapturable({ number: nonce, expiresAt }, value))) return false;
     ledger.registers.set(index, kind === "lock" ? (value > expiry ? value : expiry) : (value >> 32n === expiry ? value : expiry << 32n) | (1n << BigInt(nonce % 32)));
     [ledger.balance, ledger.sequence] = [ledger.balance - (kind === "capture" ? amount : 0n), ledger.sequence + 1n];
     return true;
   };
   ledger.proveState = async () => {
     const registers = await Promise.all([...ledger.registers].map(async ([index, value]) => [await computeRegisterAddress(address, index), 0n, value]));
+    if (ledger.grace) registers.push([await computeRegisterAddress(encodeAddress(new Uint8Array(32)), 0), 0n, (BigInt(ledger.grace.startsAt) << 32n) | BigInt(ledger.grace.endsAt)]);
     return proveAccounts(ledger.depositCount > 0 ? [[address, ledger.balance, ledger.sequence], ...registers] : []);
   };
   const [serveProofs, delays] = [new Map(), new Map()];
@@ -62,6 +64,10 @@ export async function startLedger(context) {
   return Object.assign(ledger, {
     wallet,
     passSeconds: (seconds) => context.mock.timers.tick(1000 * seconds),
+    passOutage(seconds) {
+      ledger.grace = { startsAt: getNowSeconds(), endsAt: getNowSeconds() + 2 * seconds };
+      ledger.passSeconds(seconds);
+    },
     openStorage: (storage = createStorage()) => client.openReserve({ key: owner, operator: operator.address, storage }),
     /** Funds and endorses the reserve. */
     async fundReserve(reserveWallet, amount, lifetimeSeconds, payer = wallet) {

@@ -85,7 +85,7 @@ func (l *Liar) driveLane(now time.Time) {
 	}
 	if l.IsBatchingOpenEpoch() && driver.tip.Epoch != driver.openEpoch {
 		driver.tip = lane.Header{Epoch: driver.openEpoch, Lane: slices.Index(applied.Schedule.Batchers[1], l.config.Self)}
-		driver.isForked, driver.isAttacked, driver.rules = false, false, checkpoint.GetLaneRules(l.members, applied, 1)
+		driver.isForked, driver.isAttacked, driver.rules = false, false, checkpoint.GetLaneRules(l.members, applied, l.config.Ledger.GetCaptureGrace(), 1)
 		if driver.budget == nil || !slices.Contains(applied.Schedule.Batchers[0], l.config.Self) {
 			driver.budget = driver.rules.NewBudget(driver.openedAt.Add(-budgetLead), time.Second+budgetLead)
 		}

@@ -1,11 +1,12 @@
 // The state of a reserve in the ledger, its endorsement and its release. client/reserve.go does the same.
 import type { Account } from "../account.js";
+import { encodeAddress } from "../address.js";
 import type { CertifiedCall } from "../certified_call.js";
 import type { Key, SignedPayment } from "../payment.js";
 import type { Result } from "../submission.js";
 import { formatTime } from "../values.js";
 import { type Reserve, computeReserveAddress, signEndorsement } from "../voucher.js";
-import { DEADLINE_REGISTER, computeRegisterAddress, signRelease } from "./payments.js";
+import { type CaptureGrace, DEADLINE_REGISTER, computeRegisterAddress, signRelease } from "./payments.js";
 
 const RELEASE_LIFETIME_SECONDS = 60;
 
@@ -27,6 +28,11 @@ export async function readReserve(call: CertifiedCall, reserve: Reserve, minChec
   const address = await computeReserveAddress(reserve);
   const register = await call.readAccount(await computeRegisterAddress(address, DEADLINE_REGISTER), minCheckpoint);
   return { ...(await call.readAccount(address, Math.max(minCheckpoint, register.checkpoint?.number ?? 0))), deadline: Number(register.nextSequence) };
+}
+
+export async function readCaptureGrace(call: CertifiedCall, minCheckpoint: number): Promise<CaptureGrace> {
+  const { nextSequence } = await call.readAccountOrAbsence(await computeRegisterAddress(encodeAddress(new Uint8Array(32)), 0), minCheckpoint);
+  return { startsAt: Number(nextSequence >> 32n), endsAt: Number(BigInt.asUintN(32, nextSequence)) };
 }
 
 export async function endorseReserve(call: CertifiedCall, key: Key, reserve: Reserve): Promise<string> {

@@ -9,6 +9,7 @@ import { parseUint64 } from "../values.js";
 import { type EndorsedVoucher, type Voucher, computeReserveAddress, hasValidSignatures, parseVoucher } from "../voucher.js";
 import { MAX_SALE_PAYMENTS, SaleReader, findProvenPayment } from "../wait_request.js";
 import type { WalletStorage } from "../wallet/storage.js";
+import { readCaptureGrace } from "./account.js";
 import { type CaptureState, type Tap, classifyRefusal, mergeTaps } from "./fares.js";
 import { CaptureJournal, type JournalRecord, formatNumberKey, formatVoucherKey } from "./journal.js";
 import { computeRegisterAddress, getRegisterIndex, getVoucher, signCapture } from "./payments.js";
@@ -188,8 +189,10 @@ class Depot {
       for (let minCheckpoint = record.epoch ?? 0; ; ) {
         const { balance, checkpoint, hasCurrentCheckpoint } = await call.readExistingAccount(capture.reserve, minCheckpoint);
         const register = await call.readAccountOrAbsence(await computeRegisterAddress(capture.reserve, getRegisterIndex(voucher.number)), checkpoint!.number);
+        const [balanceCutoffSeconds, nowSeconds] = [getSeconds(checkpoint!.cutoffMillis), getSeconds(Date.now())];
+        const grace = Math.max(nowSeconds, balanceCutoffSeconds) >= voucher.expiresAt ? await readCaptureGrace(call, checkpoint!.number) : undefined;
         const state = classifyRefusal(voucher, tap.amount, {
-          balance, balanceCutoffSeconds: getSeconds(checkpoint!.cutoffMillis), register: register.nextSequence, registerCutoffSeconds: getSeconds(register.checkpoint?.cutoffMillis), nowSeconds: getSeconds(Date.now()),
+          balance, balanceCutoffSeconds, register: register.nextSequence, registerCutoffSeconds: getSeconds(register.checkpoint?.cutoffMillis), nowSeconds, grace,
         });
         // An older checkpoint can lack the deposit that the voucher was signed for, or its capture. A register only rises.
         if (state.status !== "lost" || (hasCurrentCheckpoint && this.#startMillis - checkpoint!.cutoffMillis <= MAX_CLOCK_OFFSET_MILLIS)) {

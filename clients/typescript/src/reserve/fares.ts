@@ -1,7 +1,7 @@
 // The decisions of a depot that need no connection. client/depot_fares.go and depot_losses.go do the same, and share testdata/depot_vectors.json.
 import type { Fare } from "../fare_reader.js";
 import type { Voucher } from "../voucher.js";
-import { CHECKPOINT_TIME_MARGIN_SECONDS, getRegisterExpiry, isCapturable } from "./payments.js";
+import { CHECKPOINT_TIME_MARGIN_SECONDS, type CaptureGrace, getCaptureTime, getRegisterExpiry, isCapturable } from "./payments.js";
 
 export interface CaptureState {
   /**
@@ -47,15 +47,17 @@ export interface RefusalEvidence {
   register: bigint;
   registerCutoffSeconds: number;
   nowSeconds: number;
+  /** It is read only if the voucher has expired. */
+  grace?: CaptureGrace | undefined;
 }
 
 /** Returns "unknown" if another capture can succeed. A register that forbids the voucher proves no loss, because its own capture can have set it. */
 export function classifyRefusal(voucher: Pick<Voucher, "number" | "expiresAt">, amount: bigint, evidence: RefusalEvidence): CaptureState {
-  const { balance, balanceCutoffSeconds, register, registerCutoffSeconds, nowSeconds } = evidence;
+  const { balance, balanceCutoffSeconds, register, registerCutoffSeconds, nowSeconds, grace } = evidence;
   // From the expiry on, an honest owner releases the balance and uses the register again.
   const precedesExpiry = (cutoffSeconds: number) => cutoffSeconds + CHECKPOINT_TIME_MARGIN_SECONDS < voucher.expiresAt;
   if (getRegisterExpiry(register) > voucher.expiresAt) return { status: "unattributed", ...(precedesExpiry(registerCutoffSeconds) ? { isOwnerDishonest: true } : { loss: "expired" }) };
   if (!isCapturable(voucher, register)) return { status: "unattributed" };
-  if (Math.max(nowSeconds, balanceCutoffSeconds) >= voucher.expiresAt) return { status: "lost", loss: "expired" };
+  if (getCaptureTime(grace, Math.max(nowSeconds, balanceCutoffSeconds)) >= voucher.expiresAt) return { status: "lost", loss: "expired" };
   return balance < amount ? { status: "lost", loss: "unfunded", isOwnerDishonest: precedesExpiry(balanceCutoffSeconds) } : { status: "unknown" };
 }

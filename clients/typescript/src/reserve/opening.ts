@@ -10,9 +10,9 @@ import { DEFAULT_TIMEOUT_MILLIS } from "../submission.js";
 import { formatTime } from "../values.js";
 import type { Reserve } from "../voucher.js";
 import type { Wallet } from "../wallet/wallet.js";
-import { ReserveError } from "./account.js";
-import { type ReserveEvidence, applyEvidence, beginLock, endLock, listRegisters } from "./ownership.js";
-import { DEADLINE_REGISTER, computeRegisterAddress, signLock } from "./payments.js";
+import { ReserveError, readCaptureGrace } from "./account.js";
+import { type ReserveEvidence, applyEvidence, beginLock, endLock, getCutoffSeconds, listRegisters } from "./ownership.js";
+import { DEADLINE_REGISTER, computeRegisterAddress, getCaptureTime, signLock } from "./payments.js";
 import { type PendingLock, type ReserveState, computeDeposit } from "./state.js";
 
 const MAX_CONCURRENT_REGISTER_READS = 8;
@@ -61,8 +61,8 @@ export class ReserveOpening {
     const [state, isCurrent] = [this.store.getState(), evidence.account.hasCurrentCheckpoint || this.#hasOwnCheckpoint];
     if (state.lock) return this.#sendLock(state.lock, true);
     this.#checksUnusedNumbers &&= !isCurrent;
-    if (hasOtherSigner && evidence.deadline > getNowSeconds()) {
-      throw new ReserveError("locked", `another storage, or a later copy of this one, signs the vouchers of the reserve until ${formatTime(evidence.deadline)}; use that one, or repeat this after that time`);
+    if (hasOtherSigner && evidence.deadline > getCaptureTime(evidence.grace, getNowSeconds())) {
+      throw new ReserveError("locked", `another storage, or a later copy of this one, signs the vouchers of the reserve until ${formatTime(Math.max(evidence.deadline, evidence.grace?.endsAt ?? 0))}; use that one, or repeat this after that time`);
     }
     // A checkpoint will soon show that its deadline has passed.
     if (hasOtherSigner && evidence.account.hasCurrentCheckpoint) return waitMillis(POLL_INTERVAL_MILLIS, this.call.signal).then(() => ({}));
@@ -90,7 +90,9 @@ export class ReserveOpening {
     // A reserve can be released without a lock.
     const isLocked = state.deadline > 0 || (state.lock?.reference === previous.reference && previous.status === "paid");
     const register = await call[isLocked ? "readExistingAccount" : "readAccountOrAbsence"](await computeRegisterAddress(address, DEADLINE_REGISTER), account.checkpoint!.number);
-    return { registers, account, deadline: Number(register.nextSequence) };
+    const deadline = Number(register.nextSequence);
+    const isExpired = [deadline, ...state.registers.map(({ expires_at }) => expires_at)].some((expiresAt) => expiresAt <= getCutoffSeconds(account));
+    return { registers, account, deadline, grace: isExpired ? await readCaptureGrace(call, account.checkpoint!.number) : undefined };
   }
 
   /** Precedes each payment. Callers compute the deadline by the device's clock, and nothing shortens a lock. */

@@ -1,7 +1,7 @@
 // The rules by which only one storage signs for a reserve. client/reserve_state.go does the same, and docs/formats/reserve.md#reserve-file has the argument.
 import type { Account } from "../account.js";
 import { createReference } from "../payment.js";
-import { CHECKPOINT_TIME_MARGIN_SECONDS, VOUCHERS_PER_REGISTER, VOUCHER_REGISTER_COUNT, getRegisterExpiry, getRegisterIndex, isCapturable } from "./payments.js";
+import { CHECKPOINT_TIME_MARGIN_SECONDS, type CaptureGrace, VOUCHERS_PER_REGISTER, VOUCHER_REGISTER_COUNT, getCaptureTime, getRegisterExpiry, getRegisterIndex, isCapturable } from "./payments.js";
 import { type PendingLock, type ReserveState, hasPassed, listUncaptured, replaceEndorsement } from "./state.js";
 
 /** How long the first lock of a storage excludes others. It bounds the wait after a contested claim. */
@@ -16,9 +16,11 @@ export interface ReserveEvidence {
   registers: Map<number, bigint>;
   account: Account;
   deadline: number;
+  /** It is read last, and only if a deadline has passed. */
+  grace?: CaptureGrace | undefined;
 }
 
-const getCutoffSeconds = ({ checkpoint }: Account): number => Math.floor((checkpoint?.cutoffMillis ?? 0) / 1000);
+export const getCutoffSeconds = ({ checkpoint }: Account): number => Math.floor((checkpoint?.cutoffMillis ?? 0) / 1000);
 
 /** Returns the indexes of the registers with uncaptured vouchers. includesUnused adds those in which a later copy of the storage would have continued. */
 export function listRegisters(state: ReserveState, includesUnused: boolean): number[] {
@@ -53,7 +55,10 @@ export function endLock(state: ReserveState, status: "paid" | "refused" | undefi
 export function applyEvidence(state: ReserveState, evidence: ReserveEvidence, nowSeconds: number): boolean {
   const { registers, account: { checkpoint, balance } } = evidence;
   if (!checkpoint) return false;
-  if (checkpoint.number >= state.checkpoint.number) [state.checkpoint, state.balance] = [{ number: checkpoint.number, cutoff: new Date(checkpoint.cutoffMillis).toISOString() }, `${balance}`];
+  if (checkpoint.number >= state.checkpoint.number) {
+    [state.checkpoint, state.balance] = [{ number: checkpoint.number, cutoff: new Date(checkpoint.cutoffMillis).toISOString() }, `${balance}`];
+    state.grace_ends_at = evidence.grace?.endsAt || undefined;
+  }
   if (state.deposit && BigInt(state.balance) >= BigInt(state.deposit.target_balance)) delete state.deposit;
   state.vouchers = state.vouchers.filter(({ expires_at }) => !hasPassed(state, expires_at));
   for (const record of state.vouchers) {
@@ -66,9 +71,9 @@ export function applyEvidence(state: ReserveState, evidence: ReserveEvidence, no
 }
 
 /** Ignores the claim of a storage that has lost against this one. */
-function hasForeignLock(state: ReserveState, { account, deadline }: ReserveEvidence, nowSeconds: number): boolean {
+function hasForeignLock(state: ReserveState, { account, deadline, grace }: ReserveEvidence, nowSeconds: number): boolean {
   const isLostClaim = state.deadline > nowSeconds && deadline <= nowSeconds + CLAIM_LIFETIME_SECONDS + CLOCK_TOLERANCE_SECONDS;
-  return deadline > state.deadline && deadline >= getCutoffSeconds(account) && !isLostClaim;
+  return deadline > state.deadline && deadline >= getCaptureTime(grace, getCutoffSeconds(account)) && !isLostClaim;
 }
 
 /** Reports whether a register has an unexpired number that this storage has not signed. */

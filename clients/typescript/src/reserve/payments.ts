@@ -14,6 +14,15 @@ export const CHECKPOINT_TIME_MARGIN_SECONDS = 60;
 export const getRegisterIndex = (number: number): number => Math.floor(number / VOUCHERS_PER_REGISTER);
 export const getRegisterExpiry = (value: bigint): number => Number(value >> BigInt(VOUCHERS_PER_REGISTER));
 
+/** Postpones the deadlines after an outage: until endsAt, captures and releases treat the time as startsAt. Both are Unix seconds. */
+export interface CaptureGrace {
+  startsAt: number;
+  endsAt: number;
+}
+
+/** Returns the time by which vouchers have expired at a checkpoint time. */
+export const getCaptureTime = (grace: CaptureGrace | undefined, seconds: number): number => (grace && seconds < grace.endsAt ? Math.min(seconds, grace.startsAt) : seconds);
+
 /** Returns the account whose nextSequence is the value of a register. */
 export async function computeRegisterAddress(reserveAddress: string, index: number): Promise<string> {
   return encodeAddress((await computeHash(encodeText("voltra/register/1"), decodeAddress(reserveAddress), [index >> 8, index & 255])).fill(0, 0, 1));

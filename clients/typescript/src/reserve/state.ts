@@ -15,6 +15,8 @@ export interface ReserveState {
   /** balance is that of this checkpoint. */
   checkpoint: { number: number; cutoff: string };
   balance: string;
+  /** The end of a CaptureGrace that checkpoint or a later one has. */
+  grace_ends_at?: number | undefined;
   /** That of the latest lock of this storage, which signs only vouchers that expire by then. It is 0 while another one can sign. */
   deadline: number;
   endorsement?: string;
@@ -82,8 +84,8 @@ export function replaceEndorsement(state: ReserveState, next: string | undefined
 }
 
 /** Reports whether the checkpoint of state holds every capture of a voucher with that expiry. */
-export function hasPassed({ checkpoint }: ReserveState, expiresAt: number): boolean {
-  return Math.floor(Date.parse(checkpoint.cutoff) / 1000) - CHECKPOINT_TIME_MARGIN_SECONDS > expiresAt;
+export function hasPassed({ checkpoint, grace_ends_at = 0 }: ReserveState, expiresAt: number): boolean {
+  return Math.floor(Date.parse(checkpoint.cutoff) / 1000) - CHECKPOINT_TIME_MARGIN_SECONDS > Math.max(expiresAt, grace_ends_at);
 }
 
 /** Returns an unused voucher number. It reuses a register only after its vouchers have expired (R25). */

@@ -1,3 +1,4 @@
+import { encodeAddress } from "../address.js";
 import { formatTime } from "../values.js";
 import { computeReserveAddress, signEndorsement } from "../voucher.js";
 import { DEADLINE_REGISTER, computeRegisterAddress, signRelease } from "./payments.js";
@@ -14,6 +15,10 @@ export async function readReserve(call, reserve, minCheckpoint = 0) {
     const address = await computeReserveAddress(reserve);
     const register = await call.readAccount(await computeRegisterAddress(address, DEADLINE_REGISTER), minCheckpoint);
     return { ...(await call.readAccount(address, Math.max(minCheckpoint, register.checkpoint?.number ?? 0))), deadline: Number(register.nextSequence) };
+}
+export async function readCaptureGrace(call, minCheckpoint) {
+    const { nextSequence } = await call.readAccountOrAbsence(await computeRegisterAddress(encodeAddress(new Uint8Array(32)), 0), minCheckpoint);
+    return { startsAt: Number(nextSequence >> 32n), endsAt: Number(BigInt.asUintN(32, nextSequence)) };
 }
 export async function endorseReserve(call, key, reserve) {
     const { balance, deadline, hasCurrentCheckpoint } = await readReserve(call, reserve);

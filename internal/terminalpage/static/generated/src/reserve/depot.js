@@ -6,6 +6,7 @@ import { DEFAULT_TIMEOUT_MILLIS } from "../submission.js";
 import { parseUint64 } from "../values.js";
 import { computeReserveAddress, hasValidSignatures, parseVoucher } from "../voucher.js";
 import { MAX_SALE_PAYMENTS, SaleReader, findProvenPayment } from "../wait_request.js";
+import { readCaptureGrace } from "./account.js";
 import { classifyRefusal, mergeTaps } from "./fares.js";
 import { CaptureJournal, formatNumberKey, formatVoucherKey } from "./journal.js";
 import { computeRegisterAddress, getRegisterIndex, getVoucher, signCapture } from "./payments.js";
@@ -154,8 +155,10 @@ class Depot {
             for (let minCheckpoint = record.epoch ?? 0;;) {
                 const { balance, checkpoint, hasCurrentCheckpoint } = await call.readExistingAccount(capture.reserve, minCheckpoint);
                 const register = await call.readAccountOrAbsence(await computeRegisterAddress(capture.reserve, getRegisterIndex(voucher.number)), checkpoint.number);
+                const [balanceCutoffSeconds, nowSeconds] = [getSeconds(checkpoint.cutoffMillis), getSeconds(Date.now())];
+                const grace = Math.max(nowSeconds, balanceCutoffSeconds) >= voucher.expiresAt ? await readCaptureGrace(call, checkpoint.number) : undefined;
                 const state = classifyRefusal(voucher, tap.amount, {
-                    balance, balanceCutoffSeconds: getSeconds(checkpoint.cutoffMillis), register: register.nextSequence, registerCutoffSeconds: getSeconds(register.checkpoint?.cutoffMillis), nowSeconds: getSeconds(Date.now()),
+                    balance, balanceCutoffSeconds, register: register.nextSequence, registerCutoffSeconds: getSeconds(register.checkpoint?.cutoffMillis), nowSeconds, grace,
                 });
                 if (state.status !== "lost" || (hasCurrentCheckpoint && this.#startMillis - checkpoint.cutoffMillis <= MAX_CLOCK_OFFSET_MILLIS)) {
                     Object.assign(capture, state);

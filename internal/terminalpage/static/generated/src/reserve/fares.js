@@ -1,4 +1,4 @@
-import { CHECKPOINT_TIME_MARGIN_SECONDS, getRegisterExpiry, isCapturable } from "./payments.js";
+import { CHECKPOINT_TIME_MARGIN_SECONDS, getCaptureTime, getRegisterExpiry, isCapturable } from "./payments.js";
 const PRECEDENCE = ["hold", "completion", "single"];
 function isPaidBy({ type, amount, tapId }, chosen) {
     return type === "hold" || (amount <= chosen.amount && (chosen.type === "hold" || (type === chosen.type && (type === "single" || tapId === chosen.tapId))));
@@ -13,13 +13,13 @@ export function mergeTaps(taps, journaled, capturesOpenHolds) {
     return [{ tap: chosen, status: "unknown" }, ...secondExits.map((tap) => ({ tap, status: "lost", loss: "second_exit" }))];
 }
 export function classifyRefusal(voucher, amount, evidence) {
-    const { balance, balanceCutoffSeconds, register, registerCutoffSeconds, nowSeconds } = evidence;
+    const { balance, balanceCutoffSeconds, register, registerCutoffSeconds, nowSeconds, grace } = evidence;
     const precedesExpiry = (cutoffSeconds) => cutoffSeconds + CHECKPOINT_TIME_MARGIN_SECONDS < voucher.expiresAt;
     if (getRegisterExpiry(register) > voucher.expiresAt)
         return { status: "unattributed", ...(precedesExpiry(registerCutoffSeconds) ? { isOwnerDishonest: true } : { loss: "expired" }) };
     if (!isCapturable(voucher, register))
         return { status: "unattributed" };
-    if (Math.max(nowSeconds, balanceCutoffSeconds) >= voucher.expiresAt)
+    if (getCaptureTime(grace, Math.max(nowSeconds, balanceCutoffSeconds)) >= voucher.expiresAt)
         return { status: "lost", loss: "expired" };
     return balance < amount ? { status: "lost", loss: "unfunded", isOwnerDishonest: precedesExpiry(balanceCutoffSeconds) } : { status: "unknown" };
 }

@@ -6,9 +6,9 @@ import { createReference } from "../payment.js";
 import { computeLastEpoch } from "../ranged.js";
 import { DEFAULT_TIMEOUT_MILLIS } from "../submission.js";
 import { formatTime } from "../values.js";
-import { ReserveError } from "./account.js";
-import { applyEvidence, beginLock, endLock, listRegisters } from "./ownership.js";
-import { DEADLINE_REGISTER, computeRegisterAddress, signLock } from "./payments.js";
+import { ReserveError, readCaptureGrace } from "./account.js";
+import { applyEvidence, beginLock, endLock, getCutoffSeconds, listRegisters } from "./ownership.js";
+import { DEADLINE_REGISTER, computeRegisterAddress, getCaptureTime, signLock } from "./payments.js";
 import { computeDeposit } from "./state.js";
 const MAX_CONCURRENT_REGISTER_READS = 8;
 const MAX_CLOCK_LEAD_MILLIS = 27 * 3600 * 1000;
@@ -43,8 +43,8 @@ export class ReserveOpening {
         if (state.lock)
             return this.#sendLock(state.lock, true);
         this.#checksUnusedNumbers &&= !isCurrent;
-        if (hasOtherSigner && evidence.deadline > getNowSeconds()) {
-            throw new ReserveError("locked", `another storage, or a later copy of this one, signs the vouchers of the reserve until ${formatTime(evidence.deadline)}; use that one, or repeat this after that time`);
+        if (hasOtherSigner && evidence.deadline > getCaptureTime(evidence.grace, getNowSeconds())) {
+            throw new ReserveError("locked", `another storage, or a later copy of this one, signs the vouchers of the reserve until ${formatTime(Math.max(evidence.deadline, evidence.grace?.endsAt ?? 0))}; use that one, or repeat this after that time`);
         }
         if (hasOtherSigner && evidence.account.hasCurrentCheckpoint)
             return waitMillis(POLL_INTERVAL_MILLIS, this.call.signal).then(() => ({}));
@@ -73,7 +73,9 @@ export class ReserveOpening {
             return { registers, account, deadline: 0 };
         const isLocked = state.deadline > 0 || (state.lock?.reference === previous.reference && previous.status === "paid");
         const register = await call[isLocked ? "readExistingAccount" : "readAccountOrAbsence"](await computeRegisterAddress(address, DEADLINE_REGISTER), account.checkpoint.number);
-        return { registers, account, deadline: Number(register.nextSequence) };
+        const deadline = Number(register.nextSequence);
+        const isExpired = [deadline, ...state.registers.map(({ expires_at }) => expires_at)].some((expiresAt) => expiresAt <= getCutoffSeconds(account));
+        return { registers, account, deadline, grace: isExpired ? await readCaptureGrace(call, account.checkpoint.number) : undefined };
     }
     async #readLatestNumber() {
         const { checkpoint, timeMillis } = await this.call.readLatestHeader();

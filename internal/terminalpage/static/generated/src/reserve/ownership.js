@@ -1,9 +1,9 @@
 import { createReference } from "../payment.js";
-import { CHECKPOINT_TIME_MARGIN_SECONDS, VOUCHERS_PER_REGISTER, VOUCHER_REGISTER_COUNT, getRegisterExpiry, getRegisterIndex, isCapturable } from "./payments.js";
+import { CHECKPOINT_TIME_MARGIN_SECONDS, VOUCHERS_PER_REGISTER, VOUCHER_REGISTER_COUNT, getCaptureTime, getRegisterExpiry, getRegisterIndex, isCapturable } from "./payments.js";
 import { hasPassed, listUncaptured, replaceEndorsement } from "./state.js";
 const CLAIM_LIFETIME_SECONDS = 120;
 const CLOCK_TOLERANCE_SECONDS = 13;
-const getCutoffSeconds = ({ checkpoint }) => Math.floor((checkpoint?.cutoffMillis ?? 0) / 1000);
+export const getCutoffSeconds = ({ checkpoint }) => Math.floor((checkpoint?.cutoffMillis ?? 0) / 1000);
 export function listRegisters(state, includesUnused) {
     const unusedIndexes = [...state.registers, { expires_at: 0, used_count: 0 }]
         .flatMap(({ expires_at, used_count }, index) => (index < VOUCHER_REGISTER_COUNT && (used_count < VOUCHERS_PER_REGISTER || hasPassed(state, expires_at)) ? [index] : []));
@@ -32,8 +32,10 @@ export function applyEvidence(state, evidence, nowSeconds) {
     const { registers, account: { checkpoint, balance } } = evidence;
     if (!checkpoint)
         return false;
-    if (checkpoint.number >= state.checkpoint.number)
+    if (checkpoint.number >= state.checkpoint.number) {
         [state.checkpoint, state.balance] = [{ number: checkpoint.number, cutoff: new Date(checkpoint.cutoffMillis).toISOString() }, `${balance}`];
+        state.grace_ends_at = evidence.grace?.endsAt || undefined;
+    }
     if (state.deposit && BigInt(state.balance) >= BigInt(state.deposit.target_balance))
         delete state.deposit;
     state.vouchers = state.vouchers.filter(({ expires_at }) => !hasPassed(state, expires_at));
@@ -47,9 +49,9 @@ export function applyEvidence(state, evidence, nowSeconds) {
     replaceEndorsement(state, undefined);
     return true;
 }
-function hasForeignLock(state, { account, deadline }, nowSeconds) {
+function hasForeignLock(state, { account, deadline, grace }, nowSeconds) {
     const isLostClaim = state.deadline > nowSeconds && deadline <= nowSeconds + CLAIM_LIFETIME_SECONDS + CLOCK_TOLERANCE_SECONDS;
-    return deadline > state.deadline && deadline >= getCutoffSeconds(account) && !isLostClaim;
+    return deadline > state.deadline && deadline >= getCaptureTime(grace, getCutoffSeconds(account)) && !isLostClaim;
 }
 function hasForeignCapture(state, { registers, account }) {
     return [...registers].some(([index, value]) => {

@@ -8,6 +8,7 @@ export const DEADLINE_REGISTER = 0xffff;
 export const CHECKPOINT_TIME_MARGIN_SECONDS = 60;
 export const getRegisterIndex = (number) => Math.floor(number / VOUCHERS_PER_REGISTER);
 export const getRegisterExpiry = (value) => Number(value >> BigInt(VOUCHERS_PER_REGISTER));
+export const getCaptureTime = (grace, seconds) => (grace && seconds < grace.endsAt ? Math.min(seconds, grace.startsAt) : seconds);
 export async function computeRegisterAddress(reserveAddress, index) {
     return encodeAddress((await computeHash(encodeText("voltra/register/1"), decodeAddress(reserveAddress), [index >> 8, index & 255])).fill(0, 0, 1));
 }

@@ -35,8 +35,8 @@ export function replaceEndorsement(state, next) {
     state.earlier_endorsements = [...expiries].flatMap((deadline) => findEndorsement(state, deadline) ?? []);
     state.endorsement = next;
 }
-export function hasPassed({ checkpoint }, expiresAt) {
-    return Math.floor(Date.parse(checkpoint.cutoff) / 1000) - CHECKPOINT_TIME_MARGIN_SECONDS > expiresAt;
+export function hasPassed({ checkpoint, grace_ends_at = 0 }, expiresAt) {
+    return Math.floor(Date.parse(checkpoint.cutoff) / 1000) - CHECKPOINT_TIME_MARGIN_SECONDS > Math.max(expiresAt, grace_ends_at);
 }
 export function takeNumber(state, expiresAt) {
     const { registers } = state;

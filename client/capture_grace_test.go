@@ -1,0 +1,53 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
+)
+
+// passOutage lets duration pass between two checkpoints.
+func (l *fakeLedger) passOutage(duration time.Duration) {
+	startTime := time.Now()
+	time.Sleep(duration)
+	l.stateMutex.Lock()
+	state := l.versions[len(l.versions)-1].state.Clone()
+	state.GetGovernance().Current.ProtocolVersion = wire.Version10
+	// The state has no time so far. A step to beyond payment.MaxDeadline is no outage.
+	for _, millis := range []int64{1000 * payment.MaxDeadline, startTime.UnixMilli(), time.Now().UnixMilli()} {
+		state.Commit(state.Prepare(ledger.Input{TimeMillis: uint64(millis)}))
+	}
+	l.versions = append(l.versions, ledgerVersion{l.getOpenEpoch(), state})
+	l.stateMutex.Unlock()
+	time.Sleep(3 * fakeEpochDuration)
+}
+
+// KB1614
+func TestReserveKeepsItsExpiredVouchersDuringAGrace(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.requireReserve("reserve", 2000, time.Hour)
+		expired := f.takeFare("reserve", 1500)
+		f.passOutage(2 * time.Hour)
+		_, err := f.openReserve("second", 2000, time.Now().Add(testTerm))
+		require.ErrorIs(t, err, ErrReserveLocked)
+		f.requireReserve("reserve", 2000, testTerm)
+		require.Equal(t, "captured 2000", f.captureFares("journal", []Fare{f.takeFare("reserve", 2000)}))
+		require.Equal(t, "captured 1500", f.captureFares("journal", []Fare{expired}))
+	})
+}
+
+// KB1614
+func TestDepotReportsNoExpiryDuringAGrace(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.requireReserve("reserve", 2000, time.Hour)
+		fares := []Fare{f.takeFare("reserve", 200)}
+		require.Contains(t, f.captureFares("journal", fares, routeRequests("/v1/payments", serveNothing, f.serveGateway)), "unknown")
+		f.passOutage(2 * time.Hour)
+		require.Equal(t, "captured 200", f.captureFares("journal", fares))
+	})
+}
