@@ -48,6 +48,9 @@ type Config struct {
 	IsStale        bool
 	// IsVouched means that the operator has declared the disk current.
 	IsVouched bool
+	// IsKnownCurrent means that a start has had Permissions.IsKnownCurrent on this disk, and that the host can exclude a rollback
+	// since: by a fencing register, or because that start was in this process.
+	IsKnownCurrent bool
 	// HasRegister means that a fencing register would have shown a rollback of the disk (R19).
 	HasRegister bool
 	// HasLostVotes means that the operator has vouched for the disk although it can lack votes, also before an earlier start.

@@ -21,6 +21,7 @@ func (r *Replica) newRecovery(now time.Time, hasRecords, hasPredecessor bool) (*
 		Members: r.members, Self: config.Self, Keyring: config.Keyring, Store: config.Store, Actions: &r.output.Actions, Random: r.random,
 		IsContinuing: config.IsContinuing, IsStale: config.IsStale, IsVouched: config.IsVouched, HasLostVotes: config.HasLostVotes, FollowsStateSync: config.FollowsStateSync,
 		HasRegister:      config.HasRegister,
+		IsKnownCurrent:   config.IsKnownCurrent,
 		AwaitsOffline:    config.AwaitsOffline,
 		MissingVoteEpoch: config.MissingVoteEpoch, FirstStampNumber: config.FirstStampNumber,
 		RecoveredNumber: config.RecoveredNumber, Reservations: config.Reservations, HasStoppedCleanly: config.HasStoppedCleanly, HasRecords: hasRecords, HasPredecessor: hasPredecessor,
