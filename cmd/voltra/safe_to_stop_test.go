@@ -3,6 +3,8 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -18,12 +20,15 @@ import (
 
 const cutNodeCommandName = "test-cut-node"
 
-// cutLink loses the packets to validator 1 while the file at markerPath exists.
-type cutLink struct{ markerPath string }
+// cutLink loses the packets to peers, which are decimal indexes, while the file at markerPath exists.
+type cutLink struct {
+	markerPath string
+	peers      []string
+}
 
 func (l cutLink) Plan(peer protocol.ValidatorIndex) (delay time.Duration, isLost bool) {
 	_, err := os.Stat(l.markerPath)
-	return 0, peer == 1 && err == nil
+	return 0, slices.Contains(l.peers, strconv.Itoa(int(peer))) && err == nil
 }
 
 func newCutNodeCommand() *cobra.Command {
@@ -32,7 +37,7 @@ func newCutNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return node.Run(command.Context(), node.Options{Config: configuration, Link: cutLink{arguments[1]}})
+		return node.Run(command.Context(), node.Options{Config: configuration, Link: cutLink{arguments[1], arguments[2:]}})
 	}}
 }
 
@@ -43,7 +48,7 @@ func TestSafeToStopAndFaultMarginCountCutLinksBetweenOthers(t *testing.T) {
 	markerPath := filepath.Join(t.TempDir(), "cut")
 	f := startNetworkFixture(t, devnet.Options{ValidatorCount: 5, WalletCount: 2, GetCommand: func(index int, configPath string) []string {
 		if index == 0 {
-			return []string{executable, cutNodeCommandName, configPath, markerPath}
+			return []string{executable, cutNodeCommandName, configPath, markerPath, "1"}
 		}
 		return []string{executable, "node", "run", "--config", configPath}
 	}})

@@ -8,6 +8,7 @@ type Connectivity struct {
 	Missing            PeerSet `json:"missing" doc:"Peers that are not heard and do not answer probes"`
 	Disconnected       PeerSet `json:"disconnected" doc:"One end of each cut link between two other validators; only with up to 128 validators"`
 	InboundOnly        PeerSet `json:"inbound_only" doc:"Peers that are heard but do not answer probes, so UDP to them is lost"`
+	Relayed            PeerSet `json:"relayed,omitzero" doc:"Peers that have no direct round trip, and are reached through other validators"`
 	WithoutTCP         PeerSet `json:"without_tcp" doc:"Peers that answer over UDP, and to which the last TCP connection failed"`
 	BlackHoles         PeerSet `json:"black_holes" doc:"Peers to which large datagrams are lost and small ones pass, until the size is lowered"`
 	SmallPaths         PeerSet `json:"small_paths" doc:"Peers whose path needs datagrams below transport.max_datagram_bytes"`

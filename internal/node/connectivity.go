@@ -23,6 +23,8 @@ func assessConnectivity(report transport.Report, self, quorum int, isHeard func(
 	for index, path := range report.Paths {
 		switch {
 		case index == self:
+		case path.IsRelayed:
+			result.Relayed.AddPeer(index)
 		case !path.IsAnswering && isHeard(index):
 			result.InboundOnly.AddPeer(index)
 		case !path.IsAnswering:
@@ -41,7 +43,13 @@ func assessConnectivity(report transport.Report, self, quorum int, isHeard func(
 		}
 	}
 	result.FaultMargin = len(report.Paths) - result.Missing.Count - result.InboundOnly.Count - quorum
+	discountRelayedPeers(&result, result.Relayed.Count)
 	return result
+}
+
+// discountRelayedPeers lowers the fault margin, because peerCount peers can fail together with a relay. They still complete a quorum.
+func discountRelayedPeers(paths *api.Connectivity, peerCount int) {
+	paths.FaultMargin -= min(peerCount, max(0, paths.FaultMargin))
 }
 
 // limitFaultMargin discounts the validators that are reachable but send no statuses, such as those with stale disks.
@@ -62,7 +70,7 @@ func (h *health) discountCutLinks(view *memberView, paths *api.Connectivity, upt
 	for _, index := range view.surveyor.GetLastResult().Disconnected {
 		if isRecent(&h.peerStatusOffsets[view.getPeerID(index)], uptime, recentWindow) {
 			paths.Disconnected.AddPeer(index)
-			paths.FaultMargin--
+			discountRelayedPeers(paths, 1)
 		}
 	}
 }
@@ -98,6 +106,7 @@ func describeConnectivity(paths *api.Connectivity) string {
 	addPeers := func(description string, peers api.PeerSet) { text.WriteString(describePeers(description, peers)) }
 	addPeers("missing peers", paths.Missing)
 	addPeers(disconnectedDescription, paths.Disconnected)
+	addPeers("peers that are reached only through others", paths.Relayed)
 	addPeers("outbound UDP is lost to peers", paths.InboundOnly)
 	addPeers("large datagrams are lost to peers", paths.BlackHoles)
 	addPeers("outbound TCP fails to peers", paths.WithoutTCP)

@@ -25,6 +25,7 @@ func TestDiagnosisNamesTheTrafficThatDoesNotPass(t *testing.T) {
 		{code: "healthy", text: "margin is 0; missing peers: 1, 2, 3;", peerCount: 3},
 		{code: "no_quorum", text: "margin is -1; missing peers: 1, 2, 3, 4;", peerCount: 4},
 		{code: "healthy", text: "outbound UDP is lost to peers: 1, 2, 3;", peerCount: 3, isHeard: true},
+		{code: "healthy", text: "margin is 0; peers that are reached only through others: 1, 2,", peerCount: 8, isHeard: true, path: transport.PathReport{IsRelayed: true}},
 		{code: "outbound_udp_blocked", text: "margin is -6", peerCount: 9, isHeard: true},
 		{code: "healthy", text: "outbound TCP fails to peers: 1;", peerCount: 1, path: withoutTCP},
 		{code: "large_datagrams_lost", text: "large datagrams are lost to peers: 1, 2, 3, 4;", peerCount: 4, path: transport.PathReport{DatagramBytes: 1472, IsAnswering: true, IsLosingLargeDatagrams: true}},

@@ -71,6 +71,7 @@ func (t *Transport) inheritState(previous *Transport) {
 		remote.records.Store(earlier.records.Load())
 		remote.datagramBytes.Store(earlier.datagramBytes.Load())
 		remote.isUnanswered.Store(earlier.isUnanswered.Load())
+		remote.route.Store(earlier.route.Load())
 	}
 }
 

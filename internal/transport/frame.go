@@ -25,15 +25,18 @@ const (
 	tagBytes         = 16
 )
 
-// Every packet starts with its type (1 byte), the sender's index (2) and the session ID (4).
+// Every packet starts with its type (1 byte) and the sender's index (2). Those of a session continue with its ID (4).
 const (
 	packetInitiation = 1 + iota
 	packetResponse
 	packetData
 	packetStreamInitiation
 	packetStreamResponse
+	packetEnvelope
+	packetRouteSearch
 
-	packetHeaderBytes = 7
+	senderHeaderBytes = 3
+	packetHeaderBytes = senderHeaderBytes + 4
 	dataHeaderBytes   = packetHeaderBytes + 4 // and the nonce
 )
 

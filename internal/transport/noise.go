@@ -22,7 +22,8 @@ import (
 const (
 	noiseMessageOffset = packetHeaderBytes + 8
 	macOffset          = noiseMessageOffset + 32 + 2 + tagBytes
-	handshakeBytes     = macOffset + 16
+	handshakeBytes     = macOffset + macBytes
+	macBytes           = 16
 )
 
 var cipherSuite = noise.NewCipherSuite(curve{}, noise.CipherAESGCM, noise.HashSHA256)
@@ -54,10 +55,10 @@ func (t *Transport) encodePrologue() []byte {
 	return append([]byte("voltra/transport"), t.config.NetworkID[:]...)
 }
 
-// computeMAC authenticates a handshake packet with a key that only the two validators can derive,
+// computeMAC authenticates the content of a packet outside a session with a key that only the two validators can derive,
 // so that a forged packet costs one HMAC and consumes no peer's handshake allowance.
 // The key depends on both peer IDs, so a peer that claims another's public key cannot relay its handshakes to that one.
-func (t *Transport) computeMAC(remote *peer, packet []byte) []byte {
+func (t *Transport) computeMAC(remote *peer, content []byte) []byte {
 	remote.macKeyOnce.Do(func() {
 		secret, err := x25519.X25519(t.config.PrivateKey[:], t.config.Peers[remote.index].PublicKey[:])
 		if err != nil {
@@ -68,8 +69,24 @@ func (t *Transport) computeMAC(remote *peer, packet []byte) []byte {
 		remote.macKey = key[:]
 	})
 	mac := hmac.New(sha256.New, remote.macKey)
-	mac.Write(packet[:macOffset])
-	return mac.Sum(nil)[:handshakeBytes-macOffset]
+	mac.Write(content)
+	return mac.Sum(nil)[:macBytes]
+}
+
+func (t *Transport) appendMAC(remote *peer, packet []byte) []byte {
+	return append(packet, t.computeMAC(remote, packet)...)
+}
+
+// authenticateSender takes a packet that starts with appendSenderHeader and ends with appendMAC. It returns nil if the MAC is wrong.
+func (t *Transport) authenticateSender(packet []byte) (remote *peer, content []byte) {
+	size := len(packet) - macBytes
+	if size < senderHeaderBytes || len(packet) > baseDatagramBytes {
+		return nil, nil
+	}
+	if remote = t.findPeer(getSender(packet)); remote == nil || !hmac.Equal(packet[size:], t.computeMAC(remote, packet[:size])) {
+		return nil, nil
+	}
+	return remote, packet[senderHeaderBytes:size]
 }
 
 // authenticateHandshake returns the sender of a handshake packet, or nil if its size or MAC is wrong.
@@ -77,10 +94,7 @@ func (t *Transport) authenticateHandshake(packet []byte) *peer {
 	if len(packet) != handshakeBytes {
 		return nil
 	}
-	remote := t.findPeer(getSender(packet))
-	if remote == nil || !hmac.Equal(packet[macOffset:], t.computeMAC(remote, packet)) {
-		return nil
-	}
+	remote, _ := t.authenticateSender(packet)
 	return remote
 }
 
@@ -123,7 +137,7 @@ func (t *Transport) createInitiation(remote *peer, packetType byte) (*initiation
 	if err != nil {
 		return nil, err
 	}
-	return &initiation{packet: append(packet, t.computeMAC(remote, packet)...), state: state}, nil
+	return &initiation{packet: t.appendMAC(remote, packet), state: state}, nil
 }
 
 // acceptInitiation answers an initiation that passed authenticateHandshake.
@@ -145,7 +159,7 @@ func (t *Transport) acceptInitiation(remote *peer, packet []byte) (response []by
 		return nil, nil, err
 	}
 	accepted, err = newSession(getSessionID(packet), version, outbound, inbound)
-	return append(response, t.computeMAC(remote, response)...), accepted, err
+	return t.appendMAC(remote, response), accepted, err
 }
 
 // acceptResponse completes the handshake with a response that passed authenticateHandshake.

@@ -6,13 +6,15 @@ import (
 	"voltra.dev/voltra/internal/wire"
 )
 
-// Types of a pathFrame.
+// Types of a pathFrame and of a tunnelFrame.
 const (
 	frameProbe = 1 + iota
 	frameAcknowledgment
+	frameDialerSegment
+	frameAcceptorSegment
 )
 
-// pathFrameMarker is the first byte of a pathFrame. No message frame starts with it, because none is empty.
+// pathFrameMarker is the first byte of those frames. No message frame starts with it, because none is empty.
 const pathFrameMarker = 0
 
 // pathFrame is the only frame of its packet. An acknowledgment repeats the other fields of its probe.

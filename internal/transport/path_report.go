@@ -16,6 +16,8 @@ type PathReport struct {
 	DatagramBytes int
 	// IsAnswering means that there is a session, and that the last check of the path was acknowledged.
 	IsAnswering bool
+	// IsRelayed means that the peer does not answer directly, and that there is a session and a route through other validators.
+	IsRelayed bool
 	// AlternateAddress is the address at which the peer answers, or empty if that is a configured one.
 	AlternateAddress string
 	// IsLosingLargeDatagrams means that probes of DatagramBytes fail while smaller ones pass. The size is about to fall.
@@ -83,6 +85,7 @@ func (t *Transport) GetReport() Report {
 		remote, path := &t.peers[index], &report.Paths[index]
 		if remote.current.Load() != nil {
 			path.DatagramBytes, path.IsAnswering = t.getDatagramBytes(remote), remote.isAnswering()
+			path.IsRelayed = remote.findRoute() != nil
 		}
 		if alternate := remote.findUsedAlternate(); alternate != nil && path.IsAnswering {
 			path.AlternateAddress = alternate.String()

@@ -22,6 +22,10 @@ const (
 	// The cause of a degraded path can be local, so each adds checks of others: in total, one per peer in maxRaiseInterval.
 	checksPerDegradation = 8
 	maxChecksPerTick     = 20
+	// In a large network the round-robin order takes minutes. So a path is also checked, at most once in minOneWayCheckInterval,
+	// if minOneWayPacketCount packets have had none in return for minCheckInterval.
+	minOneWayPacketCount   = 4
+	minOneWayCheckInterval = 10 * time.Second
 )
 
 // pathEvent is a probe or an acknowledgment from remote, or, if frame is zero, a new session or another sign of life.
@@ -45,6 +49,8 @@ type pathState struct {
 	checkTime, nextHintTime time.Duration
 	raiseTime               time.Duration
 	raiseInterval           time.Duration
+	// twoWayTime is the last tick at which fewer than minOneWayPacketCount packets had none in return.
+	twoWayTime time.Duration
 }
 
 type prober struct {
@@ -84,8 +90,12 @@ func (p *prober) run() {
 			return
 		case event := <-p.events:
 			p.handleEvent(p.getUptime(), event)
+		case arrival := <-p.router.arrivals:
+			p.router.handleArrival(p.getUptime(), arrival)
 		case <-ticker.C:
 			p.handleTick(p.getUptime())
+			p.checkOneWayPaths(p.getUptime())
+			p.router.handleTick(p.getUptime())
 			p.recordArrivals(p.getUptime())
 		}
 	}
@@ -100,6 +110,18 @@ func (p *prober) handleTick(now time.Duration) {
 	for remainingCount, visitCount := 1+extraCount, 0; remainingCount > 0 && visitCount < len(p.peers); visitCount++ {
 		p.cursor = (p.cursor + 1) % len(p.peers)
 		if now-p.paths[p.cursor].checkTime >= minCheckInterval && p.startCheck(now, &p.peers[p.cursor]) {
+			remainingCount--
+		}
+	}
+}
+
+func (p *prober) checkOneWayPaths(now time.Duration) {
+	remainingCount := maxChecksPerTick
+	for index := range p.peers {
+		remote, path := &p.peers[index], &p.paths[index]
+		if remote.unansweredCount.Load() < minOneWayPacketCount || !remote.isAnswering() {
+			path.twoWayTime = now
+		} else if remainingCount > 0 && now-path.twoWayTime >= minCheckInterval && now-path.checkTime >= minOneWayCheckInterval && p.startCheck(now, remote) {
 			remainingCount--
 		}
 	}
@@ -212,7 +234,7 @@ func (p *prober) applySearch(now time.Duration, remote *peer) {
 			p.extraCheckCount += checksPerDegradation
 		}
 	}
-	if remote.isSessionDoubted.Store(isUnanswered); isUnanswered {
+	if remote.isSessionDoubted.Store(isUnanswered && remote.route.Load() == nil); isUnanswered {
 		p.handshaker.requestLookup(remote)
 		signalChannel(p.handshaker.wake)
 		return

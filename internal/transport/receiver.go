@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -33,6 +34,7 @@ type receiver struct {
 	*Transport
 	limits       [classCount]rateLimit
 	states       []inboundState
+	relayBudget  *peerbudget.Budget
 	now          time.Duration
 	occupancy    float64
 	arrivalNanos int64 // of the first datagram of batch
@@ -43,7 +45,7 @@ type receiver struct {
 
 func newReceiver(t *Transport) *receiver {
 	limits, _ := computeReceiveLimits(t.countPeers())
-	return &receiver{Transport: t, limits: limits, states: make([]inboundState, len(t.peers))}
+	return &receiver{Transport: t, limits: limits, states: make([]inboundState, len(t.peers)), relayBudget: newRelayBudget(t.countPeers())}
 }
 
 func (r *receiver) run() {
@@ -112,20 +114,30 @@ func (r *receiver) handlePacket(packet []byte) {
 	r.counters.receivedDatagrams.addMessage(len(packet))
 	r.config.chargeInbound(len(packet))
 	isValid := false
-	if len(packet) >= DatagramOverheadBytes {
-		switch packet[0] {
-		case packetData:
-			isValid = r.handleDataPacket(packet)
-		case packetInitiation, packetResponse:
-			isValid = r.handleHandshakePacket(packet)
-		}
+	switch {
+	case len(packet) < DatagramOverheadBytes:
+	case packet[0] == packetEnvelope:
+		isValid = r.handleEnvelope(packet)
+	default:
+		isValid = r.handleSessionPacket(packet, false)
 	}
 	if !isValid {
 		r.counters.invalidPacketCount.Add(1)
 	}
 }
 
-func (r *receiver) handleHandshakePacket(packet []byte) (isValid bool) {
+// handleSessionPacket takes at least DatagramOverheadBytes.
+func (r *receiver) handleSessionPacket(packet []byte, isRelayed bool) (isValid bool) {
+	switch packet[0] {
+	case packetData:
+		return r.handleDataPacket(packet, isRelayed)
+	case packetInitiation, packetResponse:
+		return r.handleHandshakePacket(packet, isRelayed)
+	}
+	return false
+}
+
+func (r *receiver) handleHandshakePacket(packet []byte, isRelayed bool) (isValid bool) {
 	remote := r.authenticateHandshake(packet)
 	if remote == nil {
 		return false
@@ -146,7 +158,9 @@ func (r *receiver) handleHandshakePacket(packet []byte) (isValid bool) {
 	}
 	if packet[0] == packetInitiation {
 		state.highestTimestamp = max(state.highestTimestamp, getTimestamp(packet))
-		r.recordSource(remote, r.socket.getSource(r.packetIndex))
+		if !isRelayed {
+			r.recordSource(remote, r.socket.getSource(r.packetIndex))
+		}
 	}
 	select {
 	case r.handshaker.events <- handshakeEvent{remote: remote, packet: bytes.Clone(packet), isFresh: isFresh}:
@@ -156,7 +170,7 @@ func (r *receiver) handleHandshakePacket(packet []byte) (isValid bool) {
 	return true
 }
 
-func (r *receiver) handleDataPacket(packet []byte) (isValid bool) {
+func (r *receiver) handleDataPacket(packet []byte, isRelayed bool) (isValid bool) {
 	remote := r.findPeer(getSender(packet))
 	if remote == nil {
 		return false
@@ -183,8 +197,14 @@ func (r *receiver) handleDataPacket(packet []byte) (isValid bool) {
 		state.isRecovering = false
 		remote.isHandshakeRequested.Store(false)
 	}
-	if state := &r.states[remote.index]; remote.isUnanswered.Load() && state.hints.takeTokens(r.now, hintLimit, 1) {
+	remote.unansweredCount.Store(0)
+	if isRelayed {
+		remote.relayedReceivedCount.Add(1)
+	} else if remote.isUnanswered.Load() && r.states[remote.index].hints.takeTokens(r.now, hintLimit, 1) {
 		r.prober.offerEvent(pathEvent{remote: remote})
+	}
+	if isTunnelFrame(frames) {
+		return r.tunnels.handleFrame(r.now, remote, frames)
 	}
 	if len(frames) > 0 && frames[0] == pathFrameMarker {
 		return r.handlePathFrame(remote, found, frames)

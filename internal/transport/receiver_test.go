@@ -22,6 +22,7 @@ func createOfflineTransport(self protocol.ValidatorIndex, peerCount int) *Transp
 		offline.config.Peers[index].PublicKey = derivePublicKey([32]byte{1: byte(index)})
 	}
 	offline.sender, offline.handshaker, offline.prober = newSender(offline), newHandshaker(offline), newProber(offline)
+	offline.router, offline.tunnels = newRouter(offline), newTunnels(offline)
 	return offline
 }
 

@@ -26,12 +26,14 @@ type datagram struct {
 	data    []byte
 }
 
-// controlPacket is a handshake packet, a pathFrame, or else a request for a possibly empty data packet.
+// controlPacket is the packet of an envelope along hops, a handshake packet, a pathFrame, other frames, or else a request for a possibly empty data packet.
 type controlPacket struct {
 	to      protocol.ValidatorIndex
 	data    []byte
 	frame   pathFrame
 	address *socketAddress // of frame
+	hops    hopList
+	frames  []byte
 }
 
 // submissions is the work that other goroutines pass to the sender goroutine.
@@ -56,6 +58,7 @@ type sender struct {
 	scheduled     [classCount]queue[protocol.ValidatorIndex]
 	lastMessageID uint16
 	storage       []byte // backs batch
+	relayedPacket []byte // a copy, because its envelope overwrites storage
 	batch         []datagram
 	wheel         *delayWheel // nil without link emulation
 }
@@ -95,6 +98,10 @@ func (s *sender) enqueueControl(to protocol.ValidatorIndex, data []byte) {
 
 func (s *sender) enqueuePathFrame(to protocol.ValidatorIndex, address *socketAddress, frame pathFrame) {
 	s.submitControl(controlPacket{to: to, frame: frame, address: address})
+}
+
+func (s *sender) enqueueFrames(to protocol.ValidatorIndex, frames []byte) {
+	s.submitControl(controlPacket{to: to, frames: frames})
 }
 
 func (s *sender) submitControl(control controlPacket) {
@@ -172,7 +179,12 @@ func (s *sender) takeSubmissions(now time.Duration) {
 func (s *sender) sendControl(now time.Duration, control controlPacket) {
 	remote := &s.peers[control.to]
 	switch {
+	case control.hops != nil:
+		s.emitEnvelope(now, control.hops, control.data)
 	case control.data != nil:
+		if route := remote.findRoute(); route != nil {
+			s.emitEnvelope(now, route, control.data)
+		}
 		// Only probes, which need a session, show which address is reachable.
 		for _, address := range remote.listAddresses() {
 			s.emitPacket(now, control.to, address, append(s.reservePacket(), control.data...))
@@ -180,6 +192,10 @@ func (s *sender) sendControl(now time.Duration, control controlPacket) {
 	case control.frame.frameType != 0:
 		if current := s.findSendingSession(remote); current != nil {
 			s.emitPacket(now, control.to, control.address, current.sealPacket(appendPathFrame(s.reservePacket()[:dataHeaderBytes], control.frame), s.config.Self))
+		}
+	case control.frames != nil:
+		if current := s.findSendingSession(remote); current != nil {
+			s.emitDataPacket(now, remote, remote.findRoute(), current.sealPacket(append(s.reservePacket()[:dataHeaderBytes], control.frames...), s.config.Self))
 		}
 	default:
 		for class := range classCount {
@@ -237,12 +253,26 @@ func (s *sender) sendDataPacket(now time.Duration, index protocol.ValidatorIndex
 	if current == nil {
 		return
 	}
-	packet, datagramBytes := s.reservePacket()[:dataHeaderBytes], s.getDatagramBytes(remote)
+	packet, datagramBytes, route := s.reservePacket()[:dataHeaderBytes], s.getDatagramBytes(remote), remote.findRoute()
+	if route != nil {
+		datagramBytes = s.getEnvelopeBytes() - envelopeOverheadBytes
+	}
 	for class := range classCount {
 		packet = s.appendFrames(packet, &s.outboxes[index][class], datagramBytes)
 		s.scheduleOutbox(index, class)
 	}
-	s.emitPacket(now, index, remote.address.Load(), current.sealPacket(packet, s.config.Self))
+	s.emitDataPacket(now, remote, route, current.sealPacket(packet, s.config.Self))
+}
+
+// emitDataPacket takes a packet from reservePacket, and sends it directly if route is nil.
+func (s *sender) emitDataPacket(now time.Duration, remote *peer, route hopList, packet []byte) {
+	if remote.unansweredCount.Add(1); route == nil {
+		s.emitPacket(now, remote.index, remote.address.Load(), packet)
+		return
+	}
+	remote.relayedSentCount.Add(1)
+	s.relayedPacket = append(s.relayedPacket[:0], packet...)
+	s.emitEnvelope(now, route, s.relayedPacket)
 }
 
 // reservePacket returns an empty slice with capacity for one datagram, for the next emitPacket.

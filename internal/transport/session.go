@@ -74,8 +74,12 @@ func (s *session) openPacket(packet []byte) (frames []byte, isValid bool) {
 	return frames, true
 }
 
+func appendSenderHeader(buffer []byte, packetType byte, sender protocol.ValidatorIndex) []byte {
+	return binary.BigEndian.AppendUint16(append(buffer, packetType), sender)
+}
+
 func appendPacketHeader(buffer []byte, packetType byte, sender protocol.ValidatorIndex, sessionID uint32) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(append(buffer, packetType), sender), sessionID)
+	return binary.BigEndian.AppendUint32(appendSenderHeader(buffer, packetType, sender), sessionID)
 }
 
 func getSender(packet []byte) protocol.ValidatorIndex { return binary.BigEndian.Uint16(packet[1:]) }
@@ -132,6 +136,13 @@ type peer struct {
 	// isUnanswered is set while the last check of the path got no acknowledgment.
 	isUnanswered           atomic.Bool
 	isLosingLargeDatagrams atomic.Bool
+	// unansweredCount is the number of data packets that were sent to the peer since the last one from it.
+	unansweredCount atomic.Uint32
+
+	// route is the last one that the peer has echoed; see findRoute.
+	route atomic.Pointer[hopList]
+	// relayedSentCount and relayedReceivedCount count the data packets in envelopes.
+	relayedSentCount, relayedReceivedCount atomic.Uint64
 
 	promotionMutex sync.Mutex
 	// current encrypts outbound packets. previous still decrypts, which resolves a simultaneous open.

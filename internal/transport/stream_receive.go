@@ -76,19 +76,24 @@ func (s *streams) acceptConnections() {
 			}
 			continue
 		}
-		s.mutex.Lock()
-		if len(s.unconfirmed) == countMaxUnconfirmedStreams(len(s.peers)) {
-			_ = s.unconfirmed[0].Close()
-			s.unconfirmed = slices.Delete(s.unconfirmed, 0, 1)
-		}
-		s.unconfirmed = append(s.unconfirmed, connection)
-		s.mutex.Unlock()
-		s.goroutines.Go(func() {
-			if err := s.serveInbound(connection); !errors.Is(err, io.EOF) && s.lifetime.Err() == nil {
-				s.config.Logger.Debug("inbound stream ended", "address", connection.RemoteAddr(), "error", err)
-			}
-		})
+		s.startInbound(connection)
 	}
+}
+
+// startInbound takes a TCP connection or a tunnel.
+func (s *streams) startInbound(connection net.Conn) {
+	s.mutex.Lock()
+	if len(s.unconfirmed) == countMaxUnconfirmedStreams(len(s.peers)) {
+		_ = s.unconfirmed[0].Close()
+		s.unconfirmed = slices.Delete(s.unconfirmed, 0, 1)
+	}
+	s.unconfirmed = append(s.unconfirmed, connection)
+	s.mutex.Unlock()
+	s.goroutines.Go(func() {
+		if err := s.serveInbound(connection); !errors.Is(err, io.EOF) && s.lifetime.Err() == nil {
+			s.config.Logger.Debug("inbound stream ended", "address", connection.RemoteAddr(), "error", err)
+		}
+	})
 }
 
 func (s *streams) serveInbound(connection net.Conn) error {
@@ -99,7 +104,9 @@ func (s *streams) serveInbound(connection net.Conn) error {
 	size := 0
 	remote, reader, err := s.acceptStream(connection)
 	if err == nil {
-		signalChannel(s.checker.inboundHandshakes)
+		if _, isTCP := connection.(*net.TCPConn); isTCP {
+			signalChannel(s.checker.inboundHandshakes)
+		}
 		size, err = reader.readMessageSize()
 	}
 	s.mutex.Lock()

@@ -103,7 +103,7 @@ func (s *streams) enqueueMessage(message protocol.Message) {
 }
 
 func (s *streams) planMessage(index protocol.ValidatorIndex) (delay time.Duration, isLost bool) {
-	if s.config.Link == nil {
+	if s.config.Link == nil || s.peers[index].findRoute() != nil {
 		return 0, false
 	}
 	for attempt := range maxEmulatedTransmissions {
@@ -155,8 +155,7 @@ func (s *streams) serveOutbound(remote *peer, stream *outboundStream) {
 		}
 		if err != nil && s.getUptime()-message.dueTime < streamTimeout {
 			writer.closeConnection()
-			writer, err = s.dialStream(s.lifetime, remote)
-			if s.recordDial(remote, err); err == nil {
+			if writer, err = s.openStream(remote); err == nil {
 				err = writer.writeMessage(message.payload, s.counters)
 			}
 			if err != nil {
@@ -179,12 +178,13 @@ type streamWriter struct {
 	record     []byte
 	// usedAddress is the peer's address in use at the dial, or nil. After a dial by name, the connection can lead to another record.
 	usedAddress *socketAddress
+	isTunnel    bool
 }
 
-// hasAddressChanged reports whether the address in use has changed since the dial. A second process can still read the connection.
+// hasAddressChanged reports whether the address in use has changed since the dial, or a route has begun or ended. A second process can still read the connection.
 func (w *streamWriter) hasAddressChanged(remote *peer) bool {
 	used := remote.address.Load()
-	return used != nil && (w.usedAddress == nil || *w.usedAddress != *used)
+	return w.isTunnel != (remote.findRoute() != nil) || used != nil && (w.usedAddress == nil || *w.usedAddress != *used)
 }
 
 // chooseDialAddress prefers used, the address that answers probes. After a failure of a record, the dialer tries all records in turn.
@@ -195,7 +195,17 @@ func (s *streams) chooseDialAddress(remote *peer, used *socketAddress) string {
 	return s.config.Peers[remote.index].Address
 }
 
-// dialStream opens a stream, which is closed when lifetime ends.
+// openStream uses a tunnel if remote has a route, and otherwise TCP.
+func (s *streams) openStream(remote *peer) (*streamWriter, error) {
+	if remote.findRoute() != nil {
+		return s.startWriter(s.lifetime, remote, &streamWriter{connection: s.tunnels.dialTunnel(remote), usedAddress: remote.address.Load(), isTunnel: true})
+	}
+	writer, err := s.dialStream(s.lifetime, remote)
+	s.recordDial(remote, err)
+	return writer, err
+}
+
+// dialStream opens a TCP stream, which is closed when lifetime ends.
 func (s *streams) dialStream(lifetime context.Context, remote *peer) (*streamWriter, error) {
 	dialer := net.Dialer{Timeout: streamTimeout, Control: configureStream}
 	used := remote.address.Load()
@@ -203,7 +213,12 @@ func (s *streams) dialStream(lifetime context.Context, remote *peer) (*streamWri
 	if err != nil {
 		return nil, err
 	}
-	writer := &streamWriter{connection: connection, usedAddress: used}
+	return s.startWriter(lifetime, remote, &streamWriter{connection: connection, usedAddress: used})
+}
+
+// startWriter completes the handshake on the connection of writer.
+func (s *streams) startWriter(lifetime context.Context, remote *peer, writer *streamWriter) (_ *streamWriter, err error) {
+	connection := writer.connection
 	stopClosing := context.AfterFunc(lifetime, writer.closeConnection)
 	if writer.session, err = s.initiateStream(remote, connection); err != nil {
 		stopClosing()

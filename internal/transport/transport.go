@@ -4,6 +4,7 @@
 // encryption, link emulation) -> sendmmsg. Inbound: recvmmsg -> receiver goroutine (decryption, replay
 // window, rate limits, reassembly) -> Receive. A third goroutine runs the Noise handshakes, and a fourth
 // probes the paths. Bulk messages use one TCP stream per peer and direction, and a fifth goroutine checks that TCP passes.
+// A peer without a direct round trip is reached through other validators (relay.go, router.go and tunnel.go).
 // docs/formats/transport.md has the byte formats.
 package transport
 
@@ -99,7 +100,9 @@ type Transport struct {
 	sender     *sender
 	handshaker *handshaker
 	prober     *prober
+	router     *router
 	streams    *streams
+	tunnels    *tunnels
 	checker    *streamChecker
 
 	receiveTimer, wheelTimer *slotTimer
@@ -144,7 +147,7 @@ func listenAfter(config Config, previous *Transport) (*Transport, error) {
 		t.peers[index].index, t.peers[index].isUnused = protocol.ValidatorIndex(index), config.Peers[index] == Peer{}
 	}
 	t.sender, t.handshaker, t.prober, t.streams = newSender(t), newHandshaker(t), newProber(t), newStreams(t, listener)
-	t.checker = newStreamChecker(t)
+	t.checker, t.router, t.tunnels = newStreamChecker(t), newRouter(t), newTunnels(t)
 	t.goroutines.Go(t.sender.run)
 	t.goroutines.Go(t.handshaker.run)
 	t.goroutines.Go(t.prober.run)

@@ -1,9 +1,39 @@
-# Links that fail in one direction stop the network
+# KB1421: links that fail in one direction stop the network
 
-**Open. Found by** a model in an audit, and shown by another on real processes. With the links 0 to 1, 1 to 2 and 2 to 3 down, 5 validators stopped within 8 s, in 7 of 7 runs.
+**Found by** a model in an audit, and shown by another on real processes. With the links 0 to 1, 1 to 2 and 2 to 3 down, 5 validators stopped within 8 s, in 7 of 7 runs. **Fixed, except in very sparse networks.**
 
-**Cause.** By reading, a validator opens an epoch only after a round trip with quorum - 1 others (R13), and validators 1 and 2 have one with only two. Votes and acks are never relayed.
+**Cause.** The protocol needs round trips between pairs, as for a reservation (R13) or a checkpoint vote, and the transport used only the direct link. Its handshake and TCP need both directions of that.
 
-**Left to try.** No fix was built. A relay of sealed packets through a third validator would cover every message, and the handshake. It needs a new frame, and a budget for each peer.
+**Fix.** The transport sends a peer's packets [through other validators](../../docs/formats/transport.md#routes) while the peer has no direct round trip. No rule of the protocol changes, because a relay can only do what the network already may.
 
-**Test.** `TestCheckpointsContinueWithThreeOneWayLinks` is expected to fail.
+| Decision | Reason |
+|---|---|
+| Each direction has its own route, and hops are authenticated by the static keys | A link that passes one direction has no session, and none can be opened before a route exists |
+| Random walks find the routes | A stopped peer looks like a cut one, and a flood for each would cost n² datagrams. Tables of links would need signatures, which the transport lacks |
+| The origin names every relay, and tries others after a loss and every 10 s | A faulty relay can pass the searches and drop the rest |
+| Relays use only configured addresses | Otherwise one validator's alternate would connect all others to a second process with that key (KB1810) |
+| Streams become segments in the datagram session | A relayed TCP connection would need both directions of each link |
+| A peer that gets packets and sends none is probed ahead of its turn | The round-robin order takes 7 minutes with 2,000 validators |
+
+The routers alone, in virtual time, connected every pair after at most these times. The detection of a failed link takes about 5 s more.
+
+| Links | Seeds | Time |
+|---|---|---|
+| 5 validators, with three or five one-way links | 20 | 2.2 s |
+| 5, with only the links from each to the next | 20 | 8.6 s |
+| A chain of 8 | 20 | 6 s |
+| 21, with no link in both directions | 5 | 4 s |
+| Two halves of 20, joined by one validator | 3 | 5.2 s |
+| 130 with a bare quorum running, of which one has one neighbor | 3 | 4 s |
+
+With one faulty relay among three, which dropped all data, 92% of the packets arrived.
+
+**Cost.** While 51 of 130 validators are down, each of the others sends 125 searches of 1,200 bytes a second. A relay forwards at most 32 MiB/s, ahead of its own votes. Relays were not run with more than 5 processes, and the simulator does not model them.
+
+**Still open.** A route has at most six relays, so a chain of 9 stays divided. A walk knows no link that a search has not yet passed, so it rarely guesses a long series of one-way links, as in a ring of 8 with no other link.
+A relay's paths must also pass 1,200 bytes, and its binary must have wire version 10.
+
+Both cases of the finder now pass on real processes. In the full ring, 30 of 30 payments were final within 0.5 s.
+
+**Tests.** `TestPaymentsAndCheckpointsContinueOverRelays` replaces `TestCheckpointsContinueWithThreeOneWayLinks`, whose replicas had no transport. It runs that case, a full ring and a chain on real processes.
+The others are in `internal/transport/router_test.go` and `relay_test.go`. `TestRoutesConnectVerySparseNetworks` is expected to fail.

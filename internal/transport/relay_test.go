@@ -1,0 +1,90 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+)
+
+// createCutConfigs emulates hasLink, and loses lossPercent of the other datagrams.
+func createCutConfigs(t *testing.T, count, lossPercent int, hasLink linkGraph) []Config {
+	configs := createConfigs(t, count)
+	for self := range configs {
+		random := rand.New(rand.NewPCG(1, uint64(self)))
+		configs[self].Link = linkFunction(func(to protocol.ValidatorIndex) (time.Duration, bool) {
+			return time.Duration(random.IntN(5)) * time.Millisecond, !hasLink(self, int(to)) || random.IntN(100) < lossPercent
+		})
+	}
+	return configs
+}
+
+func startTransports(t *testing.T, configs []Config) (transports []*Transport) {
+	for _, config := range configs {
+		transports = append(transports, startTransport(t, config))
+	}
+	return transports
+}
+
+// expectLargeMessages sends a fragmented message and a streamed one.
+func expectLargeMessages(t *testing.T, from, to *Transport) {
+	t.Helper()
+	for _, payload := range [][]byte{createPayload(wire.KindBatch, 5000), createPayload(wire.KindBundle, 300<<10)} {
+		sendPayloads(from, to.config.Self, payload)
+		require.Equal(t, Received{From: from.config.Self, Payload: payload}, withoutArrival(receiveMessages(t, to, 1)[0]))
+	}
+}
+
+func withoutArrival(message Received) Received {
+	message.ArrivalNanos = 0
+	return message
+}
+
+// KB1421. No pair has a round trip, so every handshake needs a relay too.
+func TestOneWayRingCarriesDatagramsAndStreamsAcrossARestart(t *testing.T) {
+	configs := createCutConfigs(t, 3, 0, keepRingLinks(3))
+	transports := startTransports(t, configs)
+	for index, first := range transports {
+		second := transports[(index+1)%3]
+		exchangeMessages(t, first, second)
+		expectLargeMessages(t, first, second)
+		expectLargeMessages(t, second, first)
+		require.Equal(t, PathReport{DatagramBytes: baseDatagramBytes, IsRelayed: true}, first.GetReport().Paths[second.config.Self])
+	}
+	closeTransport(t, transports[1])
+	restarted := startTransport(t, configs[1])
+	exchangeMessages(t, transports[0], restarted)
+	waitUntil(t, "a stream message is delivered", func() bool {
+		sendPayloads(transports[0], 1, createPayload(wire.KindBundle, 50))
+		return restarted.GetStats().ReceivedByKind[wire.KindBundle].Count > 0
+	})
+}
+
+func TestRouteBeginsWithACutAndEndsWithItsRepair(t *testing.T) {
+	var isCut atomic.Bool
+	transports := startTransports(t, createCutConfigs(t, 3, 0, func(from, to int) bool { return !isCut.Load() || from+to != 1 }))
+	first, second := transports[0], transports[1]
+	exchangeMessages(t, first, second)
+	for _, expected := range []bool{true, false} {
+		isCut.Store(expected)
+		waitUntil(t, "both sides have the expected path", func() bool {
+			forward, reverse := first.GetReport().Paths[1], second.GetReport().Paths[0]
+			return forward.IsRelayed == expected && reverse.IsRelayed == expected && forward.IsAnswering != expected && reverse.IsAnswering != expected
+		})
+		exchangeMessages(t, first, second)
+		expectLargeMessages(t, first, second)
+	}
+}
+
+func TestTunnelRetransmitsLostSegments(t *testing.T) {
+	transports := startTransports(t, createCutConfigs(t, 3, 1, func(from, to int) bool { return from+to != 1 }))
+	exchangeMessages(t, transports[0], transports[1])
+	payload := createPayload(wire.KindBundle, 300<<10)
+	sendPayloads(transports[0], 1, payload)
+	require.Equal(t, payload, receiveMessages(t, transports[1], 1)[0].Payload)
+}

@@ -1,0 +1,98 @@
+package transport
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"voltra.dev/voltra/internal/wire"
+)
+
+// routeSearch tests the route of its envelope, and reports the last one that has arrived from its target.
+// The relays can shorten or extend that route, so a search is a random walk that prefers the links which are known to pass.
+type routeSearch struct {
+	// id rises with the time of its sender.
+	id uint64
+	// sentCount is the number of data packets that its sender has sent to its target in envelopes.
+	sentCount uint64
+	echo      routeEcho
+}
+
+// routeEcho describes the search with the highest ID that has arrived. It is zero if there is none.
+type routeEcho struct {
+	id   uint64
+	hops hopList
+	// isLossy means that over a quarter of the data packets before that search were lost.
+	isLossy bool
+}
+
+// encodeSearch pads search, so that a route which passes it also passes the largest envelope.
+func (t *Transport) encodeSearch(target *peer, search routeSearch) []byte {
+	size := t.getEnvelopeBytes() - envelopeOverheadBytes
+	packet := appendSenderHeader(make([]byte, 0, size), packetRouteSearch, t.config.Self)
+	for _, field := range []uint64{search.id, search.sentCount, search.echo.id} {
+		packet = binary.AppendUvarint(packet, field)
+	}
+	return t.appendMAC(target, wire.AppendBool(appendHops(packet, search.echo.hops), search.echo.isLossy)[:size-macBytes])
+}
+
+func (r *receiver) handleRouteSearch(hops hopList, packet []byte) (isValid bool) {
+	origin, content := r.authenticateSender(packet)
+	reader := wire.NewReader(content)
+	search := routeSearch{id: reader.ReadUvarint(), sentCount: reader.ReadUvarint(),
+		echo: routeEcho{id: reader.ReadUvarint(), hops: readHops(&reader), isLossy: reader.ReadBool()}}
+	if origin == nil || reader.HasFailed() {
+		return false
+	}
+	r.router.offerArrival(searchArrival{hops: hops, origin: origin, search: search, receivedCount: origin.relayedReceivedCount.Load()})
+	return true
+}
+
+// hasDirectLink reports whether datagrams to the peer are known to arrive without a relay.
+func (p *peer) hasDirectLink() bool { return p.isAnswering() || len(p.findRoute()) == 2 }
+
+// skipRelays removes the relays between this validator and the last hop to which it has a direct link.
+func (r *router) skipRelays(hops hopList) hopList {
+	position := slices.Index(hops, r.config.Self)
+	for last := len(hops) - 1; last > position+1; last-- {
+		if remote := r.findPeer(hops[last]); remote != nil && remote.hasDirectLink() {
+			return slices.Concat(hops[:position+1], hops[last:])
+		}
+	}
+	return hops
+}
+
+// drawRelay returns hops with one more relay, or nil. That is usually a neighbor, but nothing is known of a link that no search has passed.
+func (r *router) drawRelay(hops hopList) hopList {
+	const maxDrawCount = 16
+	usesNeighbors := len(r.neighbors) > 0 && r.random.IntN(4) > 0
+	for drawCount := range maxDrawCount {
+		relay := r.peers[r.random.IntN(len(r.peers))].index
+		if usesNeighbors && drawCount < maxDrawCount/2 {
+			relay = r.neighbors[r.random.IntN(len(r.neighbors))]
+		}
+		if extended := hops.insertRelays(hopList{relay}); r.findPeer(relay) != nil && extended.isValid() {
+			return extended
+		}
+	}
+	return nil
+}
+
+// forwardSearch also sends the search along a longer route, if this validator is the last relay, unless it has a direct link to the target.
+func (r *router) forwardSearch(hops hopList, packet []byte) {
+	hops = r.skipRelays(hops)
+	r.sender.enqueueEnvelope(hops, packet)
+	target := r.findPeer(hops.getTarget())
+	if hops[len(hops)-2] != r.config.Self || target == nil || target.hasDirectLink() {
+		return
+	}
+	var extended hopList
+	if own := target.findRoute(); own != nil && r.random.IntN(4) > 0 {
+		extended = hops.insertRelays(own.listRelays())
+	}
+	if !extended.isValid() && r.random.IntN(4) > 0 {
+		extended = r.drawRelay(hops)
+	}
+	if extended.isValid() {
+		r.sender.enqueueEnvelope(r.skipRelays(extended), packet)
+	}
+}

@@ -1,0 +1,268 @@
+package transport
+
+import (
+	"bytes"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+)
+
+// linkGraph reports whether datagrams pass from one validator to another.
+type linkGraph func(from, to int) bool
+
+func cutRingLinks(count, cutCount int) linkGraph {
+	return func(from, to int) bool { return from >= cutCount || to != (from+1)%count }
+}
+
+func keepRingLinks(count int) linkGraph {
+	return func(from, to int) bool { return to == (from+1)%count }
+}
+
+// keepOneNeighbor leaves validator 0 only its links with validator 1.
+func keepOneNeighbor(from, to int) bool { return from*to > 0 || from+to == 1 }
+
+// routerFixture runs the routers of a network on a virtual clock. Each pair with both links has a session that answers.
+type routerFixture struct {
+	receivers   []*receiver
+	hasLink     linkGraph
+	now         time.Duration
+	packetCount int
+	// editEnvelope, if set, sees what each validator sends, and drops it by returning false.
+	editEnvelope func(sender int, control *controlPacket) bool
+}
+
+func newRouterFixture(count int, seed uint64, hasLink linkGraph) *routerFixture {
+	f := &routerFixture{hasLink: hasLink, now: minSourceUptime}
+	for self := range count {
+		offline := createOfflineTransport(protocol.ValidatorIndex(self), count)
+		offline.startTime, offline.config.Logger = time.Unix(1_800_000_000, 0), slog.New(slog.DiscardHandler)
+		offline.router.random = rand.New(rand.NewPCG(seed, uint64(self)))
+		for index := range offline.peers {
+			remote := &offline.peers[index]
+			remote.macKeyOnce.Do(func() { remote.macKey = wire.AppendUvarint(nil, min(self, index)*count+max(self, index)) })
+			remote.records.Store(&[]*socketAddress{{}})
+			if hasLink(self, index) && hasLink(index, self) {
+				remote.current.Store(&session{version: wire.Version10})
+			}
+		}
+		f.receivers = append(f.receivers, newReceiver(offline))
+	}
+	return f
+}
+
+func (f *routerFixture) deliverEnvelopes(self int) {
+	outbound := f.receivers[self].sender
+	controls := outbound.submitted.control
+	outbound.submitted.control = nil
+	for _, control := range controls {
+		if control.hops == nil || f.editEnvelope != nil && !f.editEnvelope(self, &control) {
+			continue
+		}
+		outbound.batch, outbound.storage = nil, outbound.storage[:0]
+		next := int(control.hops[slices.Index(control.hops, protocol.ValidatorIndex(self))+1])
+		outbound.sendControl(f.now, control)
+		if f.packetCount += len(outbound.batch); len(outbound.batch) == 0 || !f.hasLink(self, next) {
+			continue
+		}
+		inbound := f.receivers[next]
+		inbound.now = f.now
+		for inbound.handlePacket(bytes.Clone(outbound.batch[0].data)); len(inbound.router.arrivals) > 0; {
+			inbound.router.handleArrival(f.now, <-inbound.router.arrivals)
+		}
+		f.deliverEnvelopes(next)
+	}
+}
+
+func (f *routerFixture) runTick() {
+	f.now += probeTickInterval
+	for self, inbound := range f.receivers {
+		inbound.router.handleTick(f.now)
+		f.deliverEnvelopes(self)
+	}
+}
+
+// isReachable also requires that every relay is below honestCount.
+func (f *routerFixture) isReachable(from, to, honestCount int) bool {
+	remote := &f.receivers[from].peers[to]
+	route := remote.findRoute()
+	for position := 1; position < len(route); position++ {
+		if !f.hasLink(int(route[position-1]), int(route[position])) || int(route[position]) >= honestCount {
+			return false
+		}
+	}
+	return from == to || route != nil || remote.isAnswering()
+}
+
+// isConnected reports whether the first count validators reach each other without the others.
+func (f *routerFixture) isConnected(count int) bool {
+	for pair := range count * count {
+		if !f.isReachable(pair/count, pair%count, count) {
+			return false
+		}
+	}
+	return true
+}
+
+// measureConnectionTime returns at most a minute.
+func (f *routerFixture) measureConnectionTime(count int) (elapsed time.Duration) {
+	for ; !f.isConnected(count) && elapsed < time.Minute; elapsed += probeTickInterval {
+		f.runTick()
+	}
+	return elapsed
+}
+
+func joinHalves(count int) linkGraph {
+	return func(from, to int) bool { return from*to == 0 || from < count/2 == (to < count/2) }
+}
+
+func keepChainLinks(from, to int) bool { return from == to+1 || to == from+1 }
+
+// KB1421. The detection of a failed link takes about 5 s more.
+func TestRoutesConnectEveryPair(t *testing.T) {
+	for name, test := range map[string]struct {
+		count, runningCount, seedCount int
+		hasLink                        linkGraph
+	}{
+		"three cut links":             {5, 5, 20, cutRingLinks(5, 3)},
+		"ring of cut links":           {5, 5, 20, cutRingLinks(5, 5)},
+		"only a one-way ring":         {5, 5, 20, keepRingLinks(5)},
+		"bare quorum in a chain":      {5, 4, 20, keepChainLinks},
+		"chain with six relays":       {8, 8, 20, keepChainLinks},
+		"no link in both directions":  {21, 21, 5, func(from, to int) bool { return (to+21-from)%21 <= 10 }},
+		"one neighbor":                {130, 130, 3, keepOneNeighbor},
+		"one neighbor in bare quorum": {130, 79, 3, keepOneNeighbor},
+		"halves with one bridge":      {40, 40, 3, joinHalves(40)},
+	} {
+		var longest time.Duration
+		for seed := range uint64(test.seedCount) {
+			f := newRouterFixture(test.count, seed, func(from, to int) bool { return max(from, to) < test.runningCount && test.hasLink(from, to) })
+			longest = max(longest, f.measureConnectionTime(test.runningCount))
+		}
+		t.Logf("%s: %v", name, longest)
+		if longest > 20*time.Second {
+			t.Errorf("%s: the routes took %v, expected at most 20 s", name, longest)
+		}
+	}
+}
+
+func TestRoutesConnectVerySparseNetworks(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1421", "(?s)chain of 9.*one-way ring of 8") {
+		return
+	}
+	assert.Less(t, newRouterFixture(9, 1, keepChainLinks).measureConnectionTime(9), 25*time.Second, "chain of 9")
+	assert.Less(t, newRouterFixture(8, 1, keepRingLinks(8)).measureConnectionTime(8), 25*time.Second, "one-way ring of 8")
+}
+
+func TestRoutesFollowAStoppedRelay(t *testing.T) {
+	f := newRouterFixture(5, 1, func(from, to int) bool { return from+to != 1 })
+	require.Less(t, f.measureConnectionTime(5), 3*time.Second)
+	stopped, earlier := int(f.receivers[0].peers[1].findRoute()[1]), f.hasLink
+	f.hasLink = func(from, to int) bool { return earlier(from, to) && from != stopped && to != stopped }
+	for range routeLifetime / probeTickInterval {
+		f.runTick()
+	}
+	require.True(t, f.isReachable(0, 1, 5) && f.isReachable(1, 0, 5))
+}
+
+// Validator 4 passes the searches, and drops all data. Validator 0 needs a relay to validator 1.
+func TestRelayThatDropsDataIsReplaced(t *testing.T) {
+	const tickCount = 3000
+	f, deliveredCount := newRouterFixture(5, 1, func(from, to int) bool { return from+to != 1 }), 0
+	for range tickCount {
+		f.runTick()
+		if f.receivers[0].peers[1].relayedSentCount.Add(1); f.isReachable(0, 1, 4) {
+			f.receivers[1].peers[0].relayedReceivedCount.Add(1)
+			deliveredCount++
+		}
+	}
+	t.Logf("%d of %d packets", deliveredCount, tickCount)
+	require.Greater(t, deliveredCount, tickCount*3/4)
+}
+
+func TestStoppedValidatorsCostFewSearches(t *testing.T) {
+	const count, runningCount, seconds = 130, 79, 10
+	f := newRouterFixture(count, 1, func(from, to int) bool { return max(from, to) < runningCount })
+	f.editEnvelope = func(sender int, _ *controlPacket) bool { return sender < runningCount }
+	for range seconds * time.Second / probeTickInterval {
+		f.runTick()
+	}
+	t.Logf("%d datagrams a second", f.packetCount/runningCount/seconds)
+	require.Less(t, f.packetCount/runningCount/seconds, 150, "datagrams of one validator in a second")
+}
+
+func TestRelayForwardsOnlyAuthenticEnvelopesWithinEachPeersBudget(t *testing.T) {
+	f := newRouterFixture(5, 1, func(int, int) bool { return true })
+	relay := f.receivers[1]
+	isForwarded := func(sender protocol.ValidatorIndex, hops hopList, isDamaged bool) bool {
+		packet := appendPacketHeader(nil, packetData, hops[0], 1)
+		envelope := append(appendHops(appendSenderHeader(nil, packetEnvelope, sender), hops), append(packet, make([]byte, 1000)...)...)
+		if envelope = f.receivers[sender].appendMAC(&f.receivers[sender].peers[1], envelope); isDamaged {
+			envelope[100]++
+		}
+		relay.sender.submitted.control = nil
+		relay.handlePacket(envelope)
+		return len(relay.sender.submitted.control) > 0
+	}
+	require.True(t, isForwarded(0, hopList{0, 1, 2}, false))
+	require.False(t, isForwarded(0, hopList{0, 1, 2}, true), "wrong MAC")
+	require.False(t, isForwarded(0, hopList{3, 1, 2}, false), "the sender is not the previous hop")
+	require.False(t, isForwarded(0, hopList{0, 1, 2, 1, 3}, false), "loop")
+	require.False(t, isForwarded(0, hopList{0, 2, 3}, false), "the receiver is no hop")
+	forwardedCount := 0
+	for isForwarded(0, hopList{0, 1, 2}, false) {
+		forwardedCount++
+		require.Less(t, forwardedCount, relayBudgetBytes/1000)
+	}
+	require.True(t, isForwarded(3, hopList{3, 1, 2}, false), "another peer has lost its reserve")
+}
+
+// KB1810.
+func TestEnvelopeGoesToNoAlternate(t *testing.T) {
+	outbound := newRouterFixture(3, 1, func(int, int) bool { return true }).receivers[1].sender
+	remote, alternate := &outbound.peers[2], outbound.socket.encodeAddress(netip.MustParseAddrPort("127.0.0.1:1"))
+	remote.setAlternate(alternateSource, alternate)
+	require.Equal(t, alternate, remote.findUsedAlternate())
+	outbound.emitEnvelope(0, hopList{0, 1, 2}, make([]byte, 100))
+	require.True(t, remote.isConfigured(outbound.batch[0].address))
+}
+
+func TestOneWayTrafficIsCheckedAheadOfItsTurn(t *testing.T) {
+	f := newProbeFixture(2000, limitProbes(DefaultDatagramBytes))
+	f.runFor(minOneWayCheckInterval)
+	f.isPassed = func(probe controlPacket) bool { return probe.to != 1500 }
+	f.prober.checkOneWayPaths(f.now)
+	f.peers[1500].unansweredCount.Store(minOneWayPacketCount)
+	for range 7 * time.Second / probeTickInterval {
+		f.runFor(probeTickInterval)
+		f.prober.checkOneWayPaths(f.now)
+	}
+	require.False(t, f.peers[1500].isAnswering())
+}
+
+// FuzzHandleEnvelope passes the input as the content of an authenticated envelope, and of an authenticated search in one.
+func FuzzHandleEnvelope(f *testing.F) {
+	f.Add(append(appendHops(nil, hopList{0, 1, 9}), append([]byte{packetRouteSearch}, make([]byte, 40)...)...))
+	f.Add(append(appendHops([]byte{9, 9, 9}, hopList{1, 7, 0}), make([]byte, 40)...))
+	f.Fuzz(func(_ *testing.T, input []byte) {
+		network := newRouterFixture(3, 1, cutRingLinks(3, 1))
+		origin, inbound := network.receivers[0], network.receivers[1]
+		search := origin.appendMAC(&origin.peers[1], append(appendSenderHeader(nil, packetRouteSearch, 0), input...))
+		for _, content := range [][]byte{input, append(appendHops(nil, hopList{0, 1}), search...)} {
+			inbound.handlePacket(origin.appendMAC(&origin.peers[1], append(appendSenderHeader(nil, packetEnvelope, 0), content...)))
+		}
+		for len(inbound.router.arrivals) > 0 {
+			inbound.router.handleArrival(network.now, <-inbound.router.arrivals)
+		}
+		network.runTick()
+	})
+}
