@@ -104,6 +104,12 @@ func (c *Coordinator) permitsFetch(held *heldProposal, view uint32) bool {
 		fmt.Errorf("the %d provisional batches that it lacks have %d payments, and this view permits %d payments in %d batches", batchCount, paymentCount, maxCount, maxBatchCount))
 }
 
+// IsBatchInvalid reports whether the batch with hash has failed its verification as a provisional one.
+func (c *Coordinator) IsBatchInvalid(hash protocol.Hash) bool {
+	isValid, isKnown := c.review.isBatchValid[hash]
+	return isKnown && !isValid
+}
+
 // keepsFinalPayments is R16 for a proposal whose batches are all here.
 func (c *Coordinator) keepsFinalPayments(held *heldProposal, view uint32) bool {
 	return c.permitsVote(view, c.config.Reviewer.CheckFinalPayments(held.Proposal, held.batches))
@@ -150,7 +156,7 @@ func (c *Coordinator) ResetProvisionalCheck() { c.review.checkedHash = protocol.
 // checkProvisional is Reviewer.CheckProvisional, and also rejects the entries of invalid batches. It follows verifyProvisionalBatches.
 func (c *Coordinator) checkProvisional(held *heldProposal) (rejected []EntryKey, err error) {
 	for _, batch := range held.Eligible {
-		if isValid, isKnown := c.review.isBatchValid[batch.Hash]; isKnown && !isValid {
+		if c.IsBatchInvalid(batch.Hash) {
 			for _, index := range batch.ProvisionalIndexes {
 				rejected = append(rejected, EntryKey{batch.Hash, index})
 			}

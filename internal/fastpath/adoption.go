@@ -19,7 +19,8 @@ func (e *Engine) adoptBatches() {
 			}
 			chainHashes := live.listNextHashes()
 			for _, chainHash := range chainHashes[:e.voter.CountAdoptable(epoch.number, laneIndex, chainHashes)] {
-				if index := slices.IndexFunc(live.verifying, func(check *batchCheck) bool { return check.sealed.Hash == chainHash }); index >= 0 {
+				index := slices.IndexFunc(live.verifying, func(check *batchCheck) bool { return check.sealed.Hash == chainHash })
+				if index >= 0 && !e.IsForged(chainHash) {
 					e.adoptBatch(live.verifying[index])
 				}
 			}

@@ -20,6 +20,7 @@ const (
 
 type laneState struct {
 	queue         checkQueue
+	forgeries     forgeryState
 	unlogged      []*lane.Batch
 	packedAt      time.Time
 	voidsPackedAt time.Time
@@ -140,6 +141,9 @@ func (e *Engine) verifyBatch(source protocol.ValidatorIndex, sealed *lane.Sealed
 			// The lane goes on, because a batcher that could end it would end it at a minority only.
 			if verdict.isSigned {
 				live.invalidBatch = sealed
+			}
+			if verdict.isForged {
+				e.recordForgery(live, sealed)
 			}
 		},
 	}

@@ -34,9 +34,10 @@ type batchCheck struct {
 	handleVerdict func(batchVerdict)
 }
 
-// batchVerdict omits the cause of invalidity, which changes nothing.
 type batchVerdict struct {
 	isSigned bool
+	// isForged means that the batch is signed and decodes, and that a signature of its payments is invalid.
+	isForged bool
 	// batch is nil if the batch is invalid.
 	batch *lane.Batch
 }
@@ -154,7 +155,7 @@ func computeVerdicts(config *Config, group []*batchCheck) []batchVerdict {
 			continue
 		}
 		if isSigned := config.Keyring.Verify(group[index].signed); !isSigned || decodedCount == 1 || !verdict.batch.VerifySignatures() {
-			verdicts[index] = batchVerdict{isSigned: isSigned}
+			verdicts[index] = batchVerdict{isSigned: isSigned, isForged: isSigned}
 		}
 	}
 	return verdicts

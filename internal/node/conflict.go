@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	conflictFileName    = "conflict.json"
-	conflictFileVersion = 1
+	conflictFileName = "conflict.json"
+	// conflictFileVersion 1 has no forged batch, and is otherwise the same.
+	conflictFileVersion = 2
 )
 
 // conflictFile holds the evidence of R16 for the operator. The validator stays unavailable while its data directory has one.
@@ -50,8 +51,8 @@ func readConflict(dataDirectory string) (*replica.Conflict, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the evidence of a conflicting checkpoint in %s: %w", path, err)
 	}
-	if stored.Version != conflictFileVersion {
-		return nil, fmt.Errorf("%s has version %d, expected %d", path, stored.Version, conflictFileVersion)
+	if stored.Version < 1 || stored.Version > conflictFileVersion {
+		return nil, fmt.Errorf("%s has version %d, expected 1 to %d", path, stored.Version, conflictFileVersion)
 	}
 	return &stored.Conflict, nil
 }

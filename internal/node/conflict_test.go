@@ -27,7 +27,12 @@ func TestConflictFileRoundTrip(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, conflict, stored)
 
-	for _, content := range []string{"", `{"version": 2}`} {
+	require.NoError(t, os.WriteFile(filepath.Join(directory, conflictFileName), []byte(`{"version": 1, "checkpoint": 7, "own_previous_root": "ab"}`), 0o600))
+	stored, err = readConflict(directory)
+	require.NoError(t, err)
+	require.Equal(t, &replica.Conflict{Checkpoint: 7, OwnRoot: "ab"}, stored)
+
+	for _, content := range []string{"", "{}", `{"version": 3}`} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, conflictFileName), []byte(content), 0o600))
 		_, err = readConflict(directory)
 		require.ErrorContains(t, err, conflictFileName)

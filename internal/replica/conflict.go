@@ -3,12 +3,15 @@ package replica
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
 
-// Conflict is the evidence that a certified checkpoint contradicts this validator's snapshot or final payments (R16).
+// Conflict is the evidence that a certified checkpoint contradicts this validator's snapshot or final payments (R16),
+// or that others vote for a batch with a forged payment (R21).
 // That takes more than a fifth of the validators to lie, lose votes or run twice. A replica with a Conflict
 // applies no checkpoint, sends no message and is never ready, so its disk keeps what it has reported as final.
 type Conflict struct {
@@ -18,6 +21,8 @@ type Conflict struct {
 	OwnRoot       string            `json:"own_previous_root"`
 	CertifiedRoot string            `json:"certified_previous_root"`
 	Payments      []ReversedPayment `json:"reversed_payments"`
+	// ForgedBatch is the encoding of such a batch, and Checkpoint then its epoch. The other fields are empty, except for any Certificate.
+	ForgedBatch []byte `json:"forged_batch,omitempty"`
 }
 
 // ReversedPayment is a final payment that the checkpoint of a Conflict lacks or contradicts.
@@ -34,6 +39,9 @@ type ReversedPayment struct {
 
 // Error implements error.
 func (c *Conflict) Error() string {
+	if c.ForgedBatch != nil {
+		return fmt.Sprintf("other validators vote for a batch of epoch %d in which a payment has an invalid signature", c.Checkpoint)
+	}
 	if len(c.Payments) == 0 {
 		return fmt.Sprintf("the chain has forked: certified checkpoint %d follows root %s, and this validator has root %s", c.Checkpoint, c.CertifiedRoot, c.OwnRoot)
 	}
@@ -42,6 +50,10 @@ func (c *Conflict) Error() string {
 
 // detectConflict reports whether the next checkpoint has a Conflict, and then stops the replica.
 func (r *Replica) detectConflict(bundle *checkpoint.Bundle) bool {
+	if forged := r.findForgedBatch(bundle.Proposal, bundle.Batches); forged != nil {
+		r.stopWithConflict(&Conflict{Checkpoint: forged.Epoch, Certificate: bundle.Certificate.Encode(), ForgedBatch: forged.Encoded})
+		return true
+	}
 	var payments []ReversedPayment
 	ownRoot, certifiedRoot := r.header.ComputeRoot(), bundle.Proposal.PreviousRoot
 	if ownRoot == certifiedRoot {
@@ -57,12 +69,38 @@ func (r *Replica) detectConflict(bundle *checkpoint.Bundle) bool {
 			return false
 		}
 	}
-	r.conflict = &Conflict{
+	r.stopWithConflict(&Conflict{
 		Checkpoint: bundle.Certificate.Epoch, Certificate: bundle.Certificate.Encode(), Payments: payments,
 		OwnRoot: hex.EncodeToString(ownRoot[:]), CertifiedRoot: hex.EncodeToString(certifiedRoot[:]),
-	}
-	r.output.Veto = r.conflict
+	})
+	return true
+}
+
+func (r *Replica) stopWithConflict(conflict *Conflict) {
+	r.conflict, r.output.Veto = conflict, conflict
 	r.recovery.StopVoting()
 	r.coordinator.Close()
-	return true
+}
+
+// detectAdoptedForgery follows each completion of a job, and so precedes every output that a failed verification could prevent (R21).
+func (r *Replica) detectAdoptedForgery() {
+	if forged := r.fastPath.GetAdoptedForgery(); forged != nil && r.conflict == nil {
+		r.stopWithConflict(&Conflict{Checkpoint: forged.Epoch, ForgedBatch: forged.Encoded})
+	}
+}
+
+// findForgedBatch returns a batch whose verification has failed here, and which the reports alone make eligible, or nil.
+// One faulty leader can make such a batch provisional, which R15 rejects. batches is by index in Proposal.Eligible, and can have nil elements.
+func (r *Replica) findForgedBatch(proposal *checkpoint.Proposal, batches []*lane.Sealed) *lane.Sealed {
+	for position, eligible := range proposal.Eligible {
+		if batches[position] == nil || !r.fastPath.IsForged(eligible.Hash) && !r.coordinator.IsBatchInvalid(eligible.Hash) {
+			continue
+		}
+		for index := range eligible.PaymentCount {
+			if (eligible.IsEligible == nil || eligible.IsEligible[index]) && !slices.Contains(eligible.ProvisionalIndexes, index) {
+				return batches[position]
+			}
+		}
+	}
+	return nil
 }

@@ -209,6 +209,7 @@ func (r *Replica) recordCompletionTime(complete protocol.Completion) protocol.Co
 	return func(now time.Time) {
 		r.now = now
 		complete(now)
+		r.detectAdoptedForgery()
 	}
 }
 

@@ -54,6 +54,9 @@ func (p *proposalReviewer) listReversals(proposal *checkpoint.Proposal, sealed [
 }
 
 func (p *proposalReviewer) CheckFinalPayments(proposal *checkpoint.Proposal, sealed []*lane.Sealed) error {
+	if forged := p.replica.findForgedBatch(proposal, sealed); forged != nil {
+		return fmt.Errorf("the reports make the batch of lane %d, height %d eligible, in which a payment has an invalid signature", forged.Lane, forged.Height)
+	}
 	reversals := p.listReversals(proposal, sealed)
 	if len(reversals) == 0 {
 		return nil
