@@ -11,7 +11,7 @@ A model that wrote none of the code reviewed four changes. It found no violation
 
 ## Findings
 
-- **KB780.** `resumeEntries` also resumes an entry of a frozen epoch, unlike a late arrival, which the chain drops. The entry gets a preference but no vote by rounds.
+- **[KB780](bugs/kb780-resumption-in-a-frozen-epoch.md),** since fixed. `resumeEntries` also resumes an entry of a frozen epoch, unlike a late arrival, which the chain drops. The entry gets a preference but no vote by rounds.
   The replay guard then treats it as a predecessor. The test shows the resumption; the effect on a successor follows from reading.
 - The limit of 16 rounds is not logged, so a restart reviews an entry again. R2 still holds for it.
 - Only `Step` prunes `Voter.suspended`, so a validator that runs no rounds keeps such entries of dropped epochs.

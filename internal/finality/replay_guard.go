@@ -7,6 +7,7 @@ import (
 	"voltra.dev/voltra/internal/accounting"
 	"voltra.dev/voltra/internal/hashindex"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/payment"
 )
 
 // ReplayGuard enforces R18: it selects the ranged entries that get no vote of this validator. A faulty batcher can pack
@@ -20,8 +21,10 @@ type guardedEpoch struct {
 	number uint64
 	// coins has an accepted entry of each coin that a ranged entry can follow.
 	coins coinIndex
-	// requests has the latest entry of each request that the guard has accepted.
+	// requests has the latest entry of each request and each voucher that the guard has accepted.
 	requests requestIndex
+	// earlierDebits has, for each accepted entry behind an unspent coin, the sum of the debits of the run that precedes it.
+	earlierDebits map[*lane.Payment]uint64
 }
 
 // NewReplayGuard returns a ReplayGuard that must see every batch of the voter, in the same order.
@@ -33,6 +36,7 @@ func (g *ReplayGuard) AddBatch(batch *lane.Batch, opposed []int) (allOpposed, su
 	epoch := &g.epochs[batch.Epoch%2]
 	if epoch.number != batch.Epoch {
 		epoch.coins.index.Reset()
+		epoch.earlierDebits = map[*lane.Payment]uint64{}
 		epoch.number, epoch.coins.payments, epoch.requests = batch.Epoch, hashindex.ResetValues(epoch.coins.payments), epoch.requests.reuseIndex()
 	}
 	g.prefetchEntries(epoch, batch.Payments)
@@ -44,7 +48,7 @@ func (g *ReplayGuard) AddBatch(batch *lane.Batch, opposed []int) (allOpposed, su
 		}
 		switch entry := &batch.Payments[index]; g.checkEntry(batch.Epoch, entry) {
 		case entryAccepted:
-			epoch.addEntry(entry)
+			g.addEntry(epoch, entry)
 		case entrySuspended:
 			suspended = append(suspended, index)
 		case entryOpposed:
@@ -76,7 +80,7 @@ func (g *ReplayGuard) ResumeEntry(epoch uint64, entry *lane.Payment, isAcceptedB
 	verdict := g.checkEntry(epoch, entry)
 	isAccepted := verdict == entryAccepted || verdict == entrySuspended && isAcceptedBySample
 	if isAccepted {
-		g.epochs[epoch%2].addEntry(entry)
+		g.addEntry(&g.epochs[epoch%2], entry)
 	}
 	return isAccepted
 }
@@ -102,39 +106,76 @@ func (g *ReplayGuard) checkEntry(epoch uint64, entry *lane.Payment) entryVerdict
 		return entryOpposed
 	case violations.HasAny(accounting.RegisterForbids): // R25
 		return entryOpposed
-	case violations&^accounting.SequenceGap != 0, violations != 0 && !g.hasPredecessor(epoch, entry), g.hasOtherOpenCoin(entry):
+	case violations&^accounting.SequenceGap != 0, violations != 0 && !g.hasFundedRun(epoch, entry), g.hasOtherOpenCoin(entry, entry.GetRequestKey()):
+		return entrySuspended
+	case entry.Kind == payment.KindCapture && g.hasOtherOpenCoin(entry, entry.ComputeVoucherKey()):
 		return entrySuspended
 	}
 	return entryAccepted
 }
 
-func (e *guardedEpoch) addEntry(entry *lane.Payment) {
-	if e.coins.addPayment(entry); !entry.IsRanged() {
-		return
+func (g *ReplayGuard) addEntry(epoch *guardedEpoch, entry *lane.Payment) {
+	if epoch.coins.addPayment(entry); entry.IsRanged() {
+		epoch.setRecord(entry.GetRequestKey(), entry)
 	}
-	if record := e.requests.findRecord(&entry.Payer, entry.GetRequestKey()); record != nil {
-		record.entry = entry
-	} else {
-		e.requests.addRecord(entry.GetRequestKey(), entry)
+	if entry.Kind == payment.KindCapture {
+		epoch.setRecord(entry.ComputeVoucherKey(), entry)
+	}
+	if entry.Sequence > g.tracker.GetPayer(entry).NextSequence {
+		if previous, earlierDebits := g.findEntry(epoch.number, entry, entry.Sequence-1); previous != nil {
+			epoch.earlierDebits[entry] = addDebit(earlierDebits, previous)
+		}
 	}
 }
 
-// hasOtherOpenCoin reports whether the request of entry has an accepted entry at another unspent coin.
-func (g *ReplayGuard) hasOtherOpenCoin(entry *lane.Payment) bool {
+func (e *guardedEpoch) setRecord(key payment.RequestKey, entry *lane.Payment) {
+	if record := e.requests.findRecord(&entry.Payer, key); record != nil {
+		record.entry = entry
+	} else {
+		e.requests.addRecord(key, entry)
+	}
+}
+
+// addDebit returns sum with what entry takes from its payer's balance.
+func addDebit(sum uint64, entry *lane.Payment) uint64 {
+	if !isCredit(entry) {
+		return sum
+	}
+	return addSaturated(sum, entry.Amount)
+}
+
+// hasOtherOpenCoin reports whether key, which is the request or the voucher of entry, has an accepted entry at another unspent coin.
+func (g *ReplayGuard) hasOtherOpenCoin(entry *lane.Payment, key payment.RequestKey) bool {
 	return slices.ContainsFunc(g.tracker.epochs[:], func(live *epochState) bool {
 		epoch := &g.epochs[live.number%2]
-		other := epoch.requests.findRecord(&entry.Payer, entry.GetRequestKey())
+		other := epoch.requests.findRecord(&entry.Payer, key)
 		return epoch.number == live.number && other != nil && other.entry.Sequence != entry.Sequence &&
 			other.entry.Sequence >= g.tracker.GetPayer(entry).NextSequence
 	})
 }
 
-// hasPredecessor reports whether the previous coin has an accepted entry in an epoch up to entryEpoch.
-func (g *ReplayGuard) hasPredecessor(entryEpoch uint64, entry *lane.Payment) bool {
-	previous := *entry
-	previous.Sequence--
-	return slices.ContainsFunc(g.tracker.epochs[:], func(live *epochState) bool {
-		epoch := &g.epochs[live.number%2]
-		return epoch.number == live.number && epoch.number <= entryEpoch && epoch.coins.findSpender(&previous) != nil
-	})
+// hasFundedRun reports whether the previous coin has an accepted entry in an epoch up to entryEpoch,
+// and the final payments fund entry after those of the unspent coins.
+func (g *ReplayGuard) hasFundedRun(entryEpoch uint64, entry *lane.Payment) bool {
+	previous, debits := g.findEntry(entryEpoch, entry, entry.Sequence-1)
+	if previous == nil {
+		return false
+	}
+	payer := g.tracker.GetPayer(entry)
+	_, finalDebits := g.findEntry(entryEpoch, entry, payer.NextSequence)
+	return addDebit(debits-min(debits, finalDebits), previous) <= payer.Balance-entry.Amount
+}
+
+// findEntry returns an accepted entry of the payer of spend at sequence, in an epoch up to entryEpoch, with its earlierDebits.
+func (g *ReplayGuard) findEntry(entryEpoch uint64, spend *lane.Payment, sequence uint64) (found *lane.Payment, earlierDebits uint64) {
+	coin := *spend
+	coin.Sequence = sequence
+	for _, live := range g.tracker.epochs {
+		if epoch := &g.epochs[live.number%2]; epoch.number == live.number && epoch.number <= entryEpoch {
+			if found = epoch.coins.findSpender(&coin); found != nil {
+				return found, epoch.earlierDebits[found]
+			}
+		}
+	}
+	return nil, 0
 }

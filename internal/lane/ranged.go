@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -40,6 +41,12 @@ func HashRequest(id *payment.RequestID) uint64 {
 // GetRequestKey returns the key of a ranged payment's request without computing it again.
 func (p *Payment) GetRequestKey() payment.RequestKey {
 	return payment.RequestKey{ID: p.RequestID, LastEpoch: p.LastEpoch}
+}
+
+// ComputeVoucherKey returns a key that the captures of one voucher number share, of which at most one can apply (R25). No request has it.
+func (p *Payment) ComputeVoucherKey() payment.RequestKey {
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(slices.Clone(p.Payer[:]), p.Nonce), p.ExpiresAt))
+	return payment.RequestKey{ID: payment.RequestID(digest[:])}
 }
 
 // HasSameRequest reports whether p and other are ranged payments or voids of which at most one can apply.

@@ -40,7 +40,7 @@ type Cache struct {
 	laneCount  int
 	indexes    map[payment.Address]int
 	chains     []Chain
-	// requestCoins holds the sequence number at which a run settles each request.
+	// requestCoins holds the sequence number at which a run settles each request, and captures each voucher.
 	requestCoins map[chainRequest]uint64
 	// withheldLanes is a bit set. It is valid if hasWithheldLanes is set.
 	withheldLanes    uint64
@@ -97,19 +97,26 @@ func (c *Cache) ChooseCoin(candidate *lane.Payment) *Chain {
 }
 
 // IsSettledEarlier reports whether the final payments, or an entry of the run before the coin of candidate, settle its request.
-// It also holds if the final payments of its reserve forbid candidate.
+// It also holds if the final payments of its reserve forbid candidate, or such an entry captures its voucher.
 func (c *Cache) IsSettledEarlier(chain *Chain, candidate *lane.Payment) bool {
 	if !candidate.IsRanged() {
 		return false
 	}
-	sequence, isInRun := c.requestCoins[chainRequest{chain.index, candidate.GetRequestKey()}]
-	return isInRun && sequence < candidate.Sequence || c.accounts.IsSettled(candidate) || c.accounts.IsForbidden(candidate)
+	isUsedEarlier := func(key payment.RequestKey) bool {
+		sequence, isInRun := c.requestCoins[chainRequest{chain.index, key}]
+		return isInRun && sequence < candidate.Sequence
+	}
+	return isUsedEarlier(candidate.GetRequestKey()) || candidate.Kind == payment.KindCapture && isUsedEarlier(candidate.ComputeVoucherKey()) ||
+		c.accounts.IsSettled(candidate) || c.accounts.IsForbidden(candidate)
 }
 
 // AddEntry extends the run of chain if candidate can apply after it.
 func (c *Cache) AddEntry(chain *Chain, candidate *lane.Payment, laneIndex int, epoch uint64) (isExtended bool) {
 	if c.IsSettledEarlier(chain, candidate) || !chain.extendRun(candidate, laneIndex, epoch) {
 		return false
+	}
+	if candidate.Kind == payment.KindCapture {
+		c.requestCoins[chainRequest{chain.index, candidate.ComputeVoucherKey()}] = candidate.Sequence
 	}
 	if candidate.IsRanged() {
 		c.requestCoins[chainRequest{chain.index, candidate.GetRequestKey()}] = candidate.Sequence

@@ -37,9 +37,6 @@ func TestPaymentOfAReplacedKeyGetsARefusal(t *testing.T) {
 }
 
 func TestTwoCapturesOfOneVoucherDelayNoOtherCapture(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB1430", "checkpoints until the next capture") {
-		return
-	}
 	n := startTestNetwork(t, 5, 3)
 	network, owner, operator := n.genesis.NetworkID, getWalletKey(1), getWalletKey(0)
 	reserve := payment.Reserve{Owner: owner.GetAddress(), Operator: operator.GetAddress(), VoucherKey: owner.GetAddress()}

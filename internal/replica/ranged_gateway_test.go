@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/gateway"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
@@ -319,11 +318,8 @@ func TestWithheldEntryOfAnAbandonedPurchaseBlocksNoLaterOne(t *testing.T) {
 	n.expectDebits(1, 10)
 }
 
-// The final payments fund each of the two purchases, so both are decided.
+// KB350. The final payments fund each of the two purchases, but not both.
 func TestDecidedEntryOfAnOverdraftHoldsNoCoin(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB350", "is not less than or equal to") {
-		return
-	}
 	n := startTestNetwork(t, 5, 3)
 	n.packAtCoin(0, n.signPurchase(testBalance-10), 0, fiveValidators...)
 	n.packAtCoin(0, n.signPurchase(100), 1, fiveValidators...)

@@ -23,7 +23,7 @@ func (v *Voter) resumeEntries() {
 	v.suspended = slices.DeleteFunc(v.suspended, func(entry coinEntry) bool {
 		switch batch := entry.batch; {
 		case entry.state.isClosed || v.findEpoch(batch.Epoch) == nil:
-		case v.config.ResumeEntry(batch.Epoch, entry.getPayment(), v.isAcceptedBySample(&entry.state.tally)):
+		case v.canBeDecided(entry) && v.config.ResumeEntry(batch.Epoch, entry.getPayment(), v.isAcceptedBySample(&entry.state.tally)):
 			entry.state.isOpposed = false
 			v.indexEntry(batch, entry.index)
 		case v.tick-batch.addedTick >= maxSuspendedTicks:
@@ -33,6 +33,11 @@ func (v *Voter) resumeEntries() {
 		}
 		return true
 	})
+}
+
+// canBeDecided is false in a frozen epoch until the entry can be adopted (R7). It would hold its coin, and let its successor hold the next one.
+func (v *Voter) canBeDecided(entry coinEntry) bool {
+	return !entry.batch.epoch.isFrozen || entry.state.tally.countAtLeast(v.beta) >= v.config.Parameters.AdoptThreshold
 }
 
 // isAcceptedBySample reports whether most members prefer an entry, or more have voted for it than can be faulty.

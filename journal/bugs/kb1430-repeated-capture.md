@@ -1,9 +1,9 @@
 # A repeated capture holds its reserve
 
-**Open. Found by** a model, as a tester. After two depots had captured one voucher at once, the next capture of that reserve took about 3 s.
+**Found by** a model, as a tester. After two depots had captured one voucher at once, the next capture of that reserve took about 3 s.
 
-**Cause.** The batcher sees only final captures, so both get entries. The second cannot apply, and holds its coin until its checkpoint.
+**Cause.** The batcher and R18 saw only final captures, so both got entries and votes. The second cannot apply, and held its coin until its checkpoint.
 
-**Left to try.** No fix was built. The batcher could treat the voucher of a live entry as used, as it does a request.
+**Fix.** Both treat the voucher of a live entry as they do its request: the batcher packs no second capture, and validators suspend one that a faulty batcher has packed. It costs one hash for each check of a capture.
 
-**Test.** `TestTwoCapturesOfOneVoucherDelayNoOtherCapture` is expected to fail.
+**Tests.** `TestTwoCapturesOfOneVoucherDelayNoOtherCapture`, which was the expected failure, and `TestReplayGuardSuspendsASecondCaptureOfAVoucher`.

@@ -27,7 +27,7 @@ On ten processes, `liars-and-disks` had a worst window of 5.6 s before, and of 1
 
 **Failed attempt.** The strict rule with permanent verdicts. An opposed entry is never adopted, so a validator that had missed one entry of a busy payer opposed all later ones without end.
 
-**Still open.** Two lanes that number at once can divide the votes, which only a checkpoint settles. And the guard tests each entry's funds alone, so a faulty batcher can get an overdraft decided (`TestDecidedEntryOfAnOverdraftHoldsNoCoin`).
+**Still open.** Two lanes that number at once can divide the votes, which only a checkpoint settles.
 An entry that cannot apply could stop being a rival, but that changes R2, R10 and R15. Letting it spend its coin is simpler, but a faulty batcher could then refuse an exact payment.
 
 **Changed tests.** `TestReplayGuardResumesAnEntryThatHasOvertakenItsPredecessor` replaces the test of the tolerated gap. `TestReplayGuardOpposesEntriesThatCannotApply` now also opposes the successor of a gap.
@@ -51,3 +51,11 @@ In one reduced run each, with 30% cut off, checkouts, 100,000 wallets and 6,000 
 | The longer role, and four timeouts for a sequencer instead of two | 2.4 | 11.0 |
 
 *Wrong guess: all gateways see an impaired lane alike.* Under loss each sees its own, and every needless change of the sequencer costs seconds.
+
+## Overdrafts
+
+R18 tested each entry's funds alone, so a faulty batcher could get two payments decided that the balance does not cover together. The guard now keeps the sum of the debits before each accepted entry, and suspends one that they leave unfunded.
+That costs a read of the payer for each entry, and two lookups behind an unspent coin. The sum starts anew at an exact entry that arrives before its predecessor, because R18 does not apply to that one.
+The tests are `TestDecidedEntryOfAnOverdraftHoldsNoCoin` and `TestReplayGuardSuspendsAnEntryThatItsRunLeavesUnfunded`.
+
+Divided votes stay open. `TestBusyPayerIsFinalInTimeUnderLoss` is their expected failure: with 10 validators, 20 payments/s and 10% loss, the slowest payment took over 2 s in 4 of 8 seeds, and up to 4.8 s.
