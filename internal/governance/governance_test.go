@@ -126,7 +126,7 @@ func TestNetworkGrowsPast128AndShrinksWithinTheChurnLimits(t *testing.T) {
 	c.completeChanges()
 	require.Len(t, c.Seats, 140)
 	require.Equal(t, 8, c.Current.LaneCount)
-	require.True(t, c.Current.UsesLongReservations)
+	require.False(t, c.Current.Parameters.IsSampleComplete())
 
 	var operations [][]byte
 	for index := range c.Seats {

@@ -9,6 +9,7 @@ import (
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -82,8 +83,19 @@ func NewGenesisConfiguration(network *genesis.Genesis) *Configuration {
 		NetworkID: network.NetworkID, ProtocolVersion: network.WireVersion, Validators: validators, Parameters: network.Parameters,
 		AttestationThresholds: slices.Clone(network.AttestationThresholds), LaneCount: network.LaneCount,
 		MaxBatchPayments: network.MaxBatchPayments, MaxEpochBatches: network.MaxEpochBatches, TermEpochs: network.TermEpochs,
-		UsesLongReservations: !network.Parameters.IsSampleComplete(),
+		UsesLongReservations: needsLongReservations(&network.Parameters, network.WireVersion),
 	}
+}
+
+// maxShortReservationValidators is the largest network in which a reservation for each checkpoint, at 2n datagrams, adds no latency.
+const maxShortReservationValidators = 512
+
+// needsLongReservations is constant within a series, because a handover keeps parameters and protocolVersion (R13).
+func needsLongReservations(parameters *params.Parameters, protocolVersion int) bool {
+	if protocolVersion < wire.Version10 {
+		return !parameters.IsSampleComplete()
+	}
+	return parameters.ValidatorCount > maxShortReservationValidators
 }
 
 // SelectThresholds returns the attestation thresholds that terminals apply (R22).

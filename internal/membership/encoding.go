@@ -99,7 +99,7 @@ func (c *Configuration) BuildSummary() *Summary {
 
 // UpdateDerivedFields sets Hash and UsesLongReservations. It completes a new Configuration.
 func (c *Configuration) UpdateDerivedFields() {
-	c.UsesLongReservations = !c.Parameters.IsSampleComplete()
+	c.UsesLongReservations = needsLongReservations(&c.Parameters, c.ProtocolVersion)
 	if c.Number > 0 {
 		c.Hash = c.BuildSummary().ComputeHash(c.NetworkID)
 	}

@@ -10,6 +10,9 @@ import (
 // R13 and R20. Reservations and replies count within one series. A disk without a reservations file of the present one
 // has never voted in it, unless it is an image. So it has an open stale test as of the boundary, whatever it has stored since.
 
+// successorRecoveryLag is the fewest checkpoints after its boundary at which a new key ends the normal path.
+const successorRecoveryLag = BindingEpochCount - 1
+
 // openBoundaryTest needs no write, because the absence of the file implies the test.
 func (m *Machine) openBoundaryTest() {
 	if saved := &m.reservations.saved; m.config.Members.Number > 0 && len(m.config.Reservations) == 0 {
@@ -26,10 +29,11 @@ func (m *Machine) markSuccessorStale() {
 
 // isLagging reports whether a validator that has applied checkpoint number can be an old key whose successor votes.
 func (m *Machine) isLagging(number uint64) bool {
-	return m.config.Members.UsesLongReservations && number < max(m.getHighestNumber(), membership.MaxReplierLag)-membership.MaxReplierLag
+	canHandOver := m.config.Members.UsesLongReservations || !m.parameters.IsSampleComplete()
+	return canHandOver && number < max(m.getHighestNumber(), membership.MaxReplierLag)-membership.MaxReplierLag
 }
 
-// IsLagging reports whether this validator has long reservations, and is over membership.MaxReplierLag checkpoints behind its highest certificate.
+// IsLagging reports whether this validator has a partial sample, and is over membership.MaxReplierLag checkpoints behind its highest certificate.
 func (m *Machine) IsLagging() bool { return m.isLagging(m.getAppliedNumber()) }
 
 // HandleHandover drops what the old keys of peers have sent. boundary is that of the first handover that this validator has just learned of.
@@ -44,9 +48,15 @@ func (m *Machine) HandleHandover(now time.Time, boundary uint64, peers []protoco
 		}
 	}
 	// The new keys claim the lost acks only up to this epoch.
-	if own := state.long.saved; own.LastEpoch > boundary+m.countLongEpochs() {
+	claimedEpoch := m.getFenceEpoch(boundary + successorRecoveryLag)
+	if own := state.long.saved; own.LastEpoch > claimedEpoch {
 		state.long.saved, state.confirmedEpoch = EpochReservation{}, 0
 		m.recordSavedReservation(now, own)
+	}
+	if !state.long.isEnabled && m.getOwnReservedEpoch() > claimedEpoch {
+		state.confirmedEpoch = 0
+		clear(state.ackedEpochs)
+		clear(state.ackCounts)
 	}
 }
 
@@ -60,7 +70,7 @@ func (m *Machine) continueVoting() {
 // getBoundaryNumber returns the checkpoint after which the configuration has begun, or 0 for that of the genesis.
 func (m *Machine) getBoundaryNumber() uint64 { return max(m.config.Members.FirstEpoch, 1) - 1 }
 
-// shortenAtBoundary divides an interval that paces long reservations while payments wait for the first ones of a configuration.
+// shortenAtBoundary divides an interval that paces reservations while payments wait for the first ones of a configuration.
 func (m *Machine) shortenAtBoundary(interval time.Duration) time.Duration {
 	const divisor = 5
 	if m.config.Members.Number > 0 && m.getAppliedNumber() == m.getBoundaryNumber() {

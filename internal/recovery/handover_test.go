@@ -123,3 +123,49 @@ func TestNewKeyIsStaleUntilItHasSavedAReservation(t *testing.T) {
 	require.True(t, f.hasPassed())
 	require.Empty(t, f.isFaulty)
 }
+
+// newSampledFixture returns one of 130 validators with a reservation for each checkpoint, which starts at handoverTestNumber.
+func newSampledFixture(t *testing.T, config Config) *fixture {
+	f := newFixture(t, 130, Config{})
+	f.applyCheckpoint(handoverTestNumber)
+	f.startMachine(config)
+	return f
+}
+
+func TestLaggingValidatorAcksNoShortReservation(t *testing.T) {
+	for lag, isAcked := range map[uint64]bool{membership.MaxReplierLag: true, membership.MaxReplierLag + 1: false} {
+		f := newSampledFixture(t, Config{IsVouched: true})
+		f.highest.Number += lag
+		f.runFor(100 * time.Millisecond)
+		f.actions.SyncedMessages = nil
+		f.HandleMessage(f.now, 1, (&EpochReservation{LastEpoch: f.highest.Number + reservedEpochCount}).EncodeRequest())
+		require.Equal(t, isAcked, len(f.actions.SyncedMessages) > 0)
+	}
+}
+
+func TestShortReservationFromBeyondAnUnknownHandoverNeedsNewAcks(t *testing.T) {
+	for boundary, isKept := range map[uint64]bool{handoverTestNumber: true, handoverTestNumber - 1: false} {
+		f := newSampledFixture(t, Config{IsVouched: true})
+		f.runFor(100 * time.Millisecond)
+		f.ackReservation()
+		f.HandleHandover(f.now, boundary, []protocol.ValidatorIndex{5})
+		f.runFor(100 * time.Millisecond)
+		require.Equal(t, isKept, f.IsReserved(handoverTestNumber))
+		f.ackReservation()
+		require.True(t, f.IsReserved(handoverTestNumber))
+	}
+}
+
+func TestNewKeyWithoutTablesIsStaleOnlyAtItsFirstStart(t *testing.T) {
+	f := newSampledFixture(t, Config{HasPredecessor: true})
+	f.runFor(100 * time.Millisecond)
+	require.True(t, f.store.isStale)
+	f.sendReplies(1, f.parameters.Quorum, buildVotingReply(0))
+	f.runFor(100 * time.Millisecond)
+	f.applyCheckpoint(handoverTestNumber + BindingEpochCount)
+	f.runFor(time.Second)
+
+	f.startMachine(Config{HasPredecessor: true})
+	f.runFor(100 * time.Millisecond)
+	require.False(t, f.store.isStale)
+}

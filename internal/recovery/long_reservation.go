@@ -7,7 +7,7 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 )
 
-// R13. In a sampled network a reservation for each checkpoint would cost too much, so one lasts for n/8 checkpoints,
+// R13. With Configuration.UsesLongReservations a reservation for each checkpoint would cost too much, so one lasts for n/8 checkpoints,
 // and each start makes a new one. An old disk then passes the stale test in two cases:
 //
 //   - It was stopped cleanly, and no peer has a later reservation. So no later start has voted.

@@ -19,8 +19,8 @@ import (
 //	reservation ack: the last epoch and the start time that the sender has logged for the receiver
 //	record:          validator index, signature; the record's epoch is one above the last epoch
 //
-// That is two messages per peer and checkpoint, so it serves a network whose sample is all validators.
-// long_reservation.go has the rules of the others.
+// That is two messages per peer and checkpoint, which the largest networks cannot afford.
+// long_reservation.go has their rules.
 const (
 	reservationDomain = "voltra/reservation/1"
 	// reservedEpochCount epochs above the highest certificate are reserved: one more than are live, so that no checkpoint waits for acks.
@@ -28,6 +28,8 @@ const (
 	// lostEpochCount epochs above Config.RecoveredNumber can have reservations that the log lacks.
 	lostEpochCount           = 2
 	reservationRetryInterval = 200 * time.Millisecond
+	// retryIntervalPerValidator limits the repeated requests of a validator with a partial sample to 500 a second.
+	retryIntervalPerValidator = 2 * time.Millisecond
 )
 
 // EpochReservation permits its validator to vote up to LastEpoch. Only that validator verifies the signature, when a peer shows it after a start.
@@ -197,7 +199,7 @@ func (m *Machine) tickReservation(now time.Time) {
 		m.cosigning.lastEpoch = lastEpoch
 	}
 	m.recordReservationAck(self, lastEpoch)
-	if !isNew && (state.confirmedEpoch >= lastEpoch || now.Sub(state.requestedAt) < reservationRetryInterval) {
+	if !isNew && (state.confirmedEpoch >= lastEpoch || now.Sub(state.requestedAt) < m.getReservationRetryInterval()) {
 		return
 	}
 	var targets []protocol.ValidatorIndex
@@ -208,6 +210,13 @@ func (m *Machine) tickReservation(now time.Time) {
 	}
 	state.requestedAt = now
 	m.config.Actions.SendAfterSync(state.logged[self].EncodeRequest(), targets...)
+}
+
+func (m *Machine) getReservationRetryInterval() time.Duration {
+	if m.parameters.IsSampleComplete() {
+		return reservationRetryInterval
+	}
+	return max(reservationRetryInterval, m.shortenAtBoundary(time.Duration(m.validatorCount)*retryIntervalPerValidator))
 }
 
 // handleReservation logs at most one epoch beyond this validator's own, so a peer cannot keep the log from being reused.

@@ -53,7 +53,10 @@ func (n *testNetwork) requireHandover(expected handoverResult) {
 
 func TestCleanlyStoppedDiskCompletesAQuorumInSampledNetwork(t *testing.T) {
 	t.Parallel()
-	n := startTestNetwork(t, sampledValidatorCount, 2)
+	n := newTestNetwork(t, sampledValidatorCount)
+	n.hasLongReservations = true
+	n.startRange(0, sampledValidatorCount)
+	n.waitForCheckpoint(0, 2)
 	n.stopValidator(0)
 	n.waitForCheckpoint(1, 5)
 	n.requireHandover(handoverResumes)

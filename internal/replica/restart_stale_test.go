@@ -99,12 +99,13 @@ func TestLaggingDiskResumesRightAfterAPeersRecovery(t *testing.T) {
 
 func TestLaggingDiskResumesAfterAPeersRecoveryInSampledNetwork(t *testing.T) {
 	t.Parallel()
-	n := startTestNetwork(t, sampledValidatorCount, 2)
-	n.stopValidator(0)
-	n.eraseAndRecover(1)
-	clear(n.replicas[n.genesis.Parameters.Quorum:])
-	n.startValidator(0)
-	n.requireResumption(len(n.disks))
+	runWithBothReservations(t, []int{sampledValidatorCount}, func(_ *testing.T, n *testNetwork) {
+		n.stopValidator(0)
+		n.eraseAndRecover(1)
+		clear(n.replicas[n.genesis.Parameters.Quorum:])
+		n.startValidator(0)
+		n.requireResumption(len(n.disks))
+	})
 }
 
 func TestEndedReservationsPassInAnyOrderOfStarts(t *testing.T) {
