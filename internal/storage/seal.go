@@ -19,7 +19,7 @@ import (
 // R13: a copy of a data directory has the same bytes as the original, so a *seal* binds the directory to what the
 // file system records about one file. A block device image or a file system snapshot keeps all of that.
 //
-// The *open* seal of a running validator is never written again, so its change time shows any restore that includes it.
+// The *open* seal of a running validator changes only with the metadata (seal_renewal.go), so its change time shows any restore that includes it.
 // For one that skips it, the modification time of the *position file* encodes the durable end of the write-ahead log.
 // A restore of that log does one of three things to the position file, and each shows:
 //

@@ -198,14 +198,52 @@ func TestAttributeChangeAfterACrashIsNotStale(t *testing.T) {
 	require.False(t, recovery.IsStale, "the intact directory is stale")
 }
 
+// KB16
 func TestAttributeChangeDuringARunThatCrashesIsNotStale(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB16", "the intact directory is stale") {
-		return
+	for _, script := range []string{"chmod -R g+w data", "chown -R $(id -u) data", "find data -type f -exec touch {} +", "cp -Rl data linked", "chmod g+w data/wal/*"} {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			d := newRealDirectory(t)
+			d.stopStore(d.runVotes("sleep 0.15; "+script), true)
+			d.runShell("sleep 0.15; chmod u+w data/*.position") // A slow last sync leaves the same change time.
+			_, recovery := storagetest.OpenStore(t, d.options)
+			require.False(t, recovery.IsStale, "the intact directory is stale")
+		})
 	}
+}
+
+func TestRenewedSealHidesNoRestore(t *testing.T) {
+	for name, script := range partialRestores {
+		for _, isRunning := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/running=%t", name, isRunning), func(t *testing.T) {
+				t.Parallel()
+				d := newRealDirectory(t)
+				store, running := d.runVotes("sleep 0.15; chmod -R g+w data"), &workload{chain: d.chain}
+				d.runShell("cp -Rp data backup; sleep 0.15")
+				require.NoError(t, running.runTick(store, store.GetStoredNumber()))
+				if isRunning {
+					d.runShell(script + "; sleep 0.15")
+					require.NoError(t, store.SyncRecords())
+				}
+				if d.stopStore(store, true); !isRunning {
+					d.runShell(script)
+				}
+				d.requireStale(true)
+			})
+		}
+	}
+}
+
+// The second copy sets the position file back. It skips the seal, and the times of the log are new.
+func TestRenewalStoresTheEndOfTheLog(t *testing.T) {
+	t.Parallel()
 	d := newRealDirectory(t)
-	d.stopStore(d.runVotes("sleep 0.15; chmod -R g+w data"), true)
-	_, recovery := storagetest.OpenStore(t, d.options)
-	require.False(t, recovery.IsStale, "the intact directory is stale")
+	store := d.runVotes("cp -Rp data backup")
+	d.runShell("cp -p backup/*.seal data; sleep 0.15")
+	require.NoError(t, store.SyncRecords())
+	d.stopStore(store, true)
+	d.runShell("cp -p backup/*.position data; cp -R backup/wal data")
+	d.requireStale(true)
 }
 
 func TestAttributeChangeDuringARunThatStopsCleanlyIsNotStale(t *testing.T) {

@@ -122,6 +122,8 @@ type Store struct {
 	walMutex sync.Mutex
 	wal      *wal.Log
 	walID    uint32 // constant after Open
+	// sealCheckedAt is the time at which renewSeal last read the change times.
+	sealCheckedAt time.Time
 
 	logMutex sync.Mutex // serializes appending to and pruning of log and history
 
@@ -171,7 +173,10 @@ func (s *Store) SyncRecords() error {
 	if err := s.runWrite(func() error { return s.wal.Sync(s.storedNumber.Load()) }); err != nil {
 		return err
 	}
-	return s.runWrite(s.advanceSeal)
+	if err := s.runWrite(s.advanceSeal); err != nil {
+		return err
+	}
+	return s.runWrite(s.renewSeal)
 }
 
 // DropRecordsThrough releases the records up to epoch, whose checkpoint must be stored (R2).
