@@ -43,5 +43,5 @@ The figures are the p99 of 25 s in the simulator, at 30 payments/s, with a fifth
 | 20 | 17.1, 16.4, 7.0 s | 9.3, 8.8, 7.0 s |
 | 130 | 17.3, 17.0, 16.7 s | 11.5, 10.7, 7.7 s |
 
-**KB1020.** The network still stands for 10 s in all. So if such an outage lasts less than a few seconds, payments are still slow 10 s after the restart. With 10 validators, two liars and two others killed for 0.1 s, the first new payment was final 14.5 s after the restart. `TestLatencyReturnsWithin10SecondsOfAShortRestartAmongLiars` is expected to fail.
+**KB1020.** The network still stands for 10 s in all. So if such an outage lasts less than a few seconds, payments are still slow 10 s after the restart. With 10 validators, two liars and two others killed for 0.1 s, the first new payment was final 14.5 s after the restart. [Cosigning beside another follower](bugs/kb213-paced-checkpoints.md) has fixed that run, but not one whose quorum needs two restarted validators.
 With three honest validators and one liar killed for 6 s, it took 11.2 s, so a longer outage can have that effect too.

@@ -60,8 +60,8 @@ func (m *Machine) isCheckpointLate(now time.Time) bool {
 func (m *Machine) tickCosigning(now time.Time) {
 	state := &m.cosigning
 	// With another follower, a quorum can be honest after the stalled path while the quorum-1 voters are not.
-	// A faulty one could then pace the cosigned checkpoints, each of which postpones that path.
-	if m.hasPassed() && m.counts.currentFollowerCount > 0 {
+	// A faulty one could then pace the cosigned checkpoints, each of which postpones that path. Among a quorum of voters, it can do so anyway.
+	if m.hasPassed() && m.counts.currentFollowerCount > 0 && m.counts.votingCount < m.parameters.Quorum {
 		state.isStarted = false
 		return
 	}

@@ -18,8 +18,12 @@ import (
 // The last f validators sign checkpoint votes only from 5 s after each certificate on.
 func measureReturnAmongPacingLiars(t *testing.T, validatorCount int) time.Duration {
 	n := startSettledNetwork(t, validatorCount)
+	clear(n.replicas[n.genesis.Parameters.Quorum:n.genesis.Parameters.CountHonest()])
+	return n.measurePacedReturn()
+}
+
+func (n *testNetwork) measurePacedReturn() time.Duration {
 	honestCount := n.genesis.Parameters.CountHonest()
-	clear(n.replicas[n.genesis.Parameters.Quorum:honestCount])
 	machine, startTime := n.startValidator(0), n.now
 	n.isLost = func(message delivery) bool {
 		return int(message.from) >= honestCount && wire.Kind(message.payload[0]) == checkpoint.KindVote && n.now.Sub(n.replicas[2].downloader.GetHighestCertificate().ReceivedAt) < 5*time.Second
@@ -34,6 +38,13 @@ func TestPacingLiarsDelayReturnByAtMostThreeCheckpoints(t *testing.T) {
 
 func TestPacingLiarsDoNotDelayReturn(t *testing.T) {
 	require.LessOrEqual(t, measureReturnAmongPacingLiars(t, 10), recovery.StalledNetworkTimeout+time.Second, "time until the first vote")
+}
+
+// KB213: the honest quorum needs one of two restarted validators, and the other voters are a quorum only with a liar.
+func TestPacingLiarsDoNotDelayReturnBesideAnotherFollower(t *testing.T) {
+	n := startSettledNetwork(t, 10)
+	n.startValidator(1)
+	require.LessOrEqual(t, n.measurePacedReturn(), recovery.StalledNetworkTimeout+time.Second, "time until the first vote")
 }
 
 // journal/bugs/kb213-paced-checkpoints.md shows that validator 0 has the inputs of a run in which it must wait.

@@ -1,6 +1,6 @@
 # KB213: liars delay the return of a validator that the honest quorum needs
 
-**Found by** a model, in one run of the scenario `random` on a busy machine. **Partly fixed**: for one restarted validator, up to 128 validators with n+f even, such as 5, 7, 10 or 20. It is open at the other sizes, for several restarts at once, and if a liar claims to follow.
+**Found by** a model, in one run of the scenario `random` on a busy machine. **Partly fixed**: for one restarted validator, up to 128 validators with n+f even, such as 5, 7, 10 or 20. It is open at the other sizes, if the quorum needs several restarted validators, and beside a follower if less than a quorum claims to vote.
 
 **Symptom.** Of ten validators, two lied, one was stale, and an intact one restarted. A checkpoint formed 3 s later, and then none for 14 s. The p99 was 8.35 s in the window from 10 s after the fault, where 2 s are promised.
 
@@ -17,7 +17,11 @@
 The first version also cosigned beside another follower. A model reviewer showed that one stalling validator then paced checkpoints that could not form before, and two restarted validators of seven voted after 20 to 24 s instead of 10 s.
 So the cosigning now stops while another validator that is not stale follows. Not counting cosigned checkpoints toward the 10 s was rejected, because a slow network would then count as stalled.
 
-**Cost.** A cosigned checkpoint restarts the 10 s too. If the next ones then fail, the validator votes later than it did before, within the same 30 s.
+**Second fix (KB1020).** That stop also applied while a quorum voted, whose liars can pace the checkpoints without any cosigner. It now needs fewer voters than a quorum.
+In the simulator, two of ten validators restarted beside two liars. The slowest payment from 10 s later on took at most 0.24 s in four seeds; in the first, payments had resumed only 14.5 s after the restart.
+With three restarts, of which the honest quorum needs two, one of four seeds took 3.2 s. `TestLatencyReturnsWithin10SecondsOfThreeRestartsAmongLiars` is expected to fail, for the reason given under the other sizes.
+
+**Cost.** A cosigned checkpoint restarts the 10 s too. If the next ones then fail, the validator votes later than it did before, within the same 30 s. A voter that crashes after its reply still counts toward that quorum.
 
 **Review.** That reviewer found no violation in five runs of 5 to 10 processes with recent images and crashes around the cosigning (37,000 payments), or in about 590 seeds of a fuzzer. Neither combined images with liars.
 A bare quorum of 5 resumed after 3.1 to 6.6 s instead of 10.2 s. One of 10 still takes 10.2 s, which its stale test needs. One restart on a busy disk took 15.7 s longer, for an unknown reason.
