@@ -87,7 +87,7 @@ func NewGenesisConfiguration(network *genesis.Genesis) *Configuration {
 	}
 }
 
-// maxShortReservationValidators is the largest network in which a reservation for each checkpoint, at 2n datagrams, adds no latency.
+// maxShortReservationValidators is the largest network in which a reservation for each checkpoint, at up to 2n datagrams, keeps the promised latency.
 const maxShortReservationValidators = 512
 
 // needsLongReservations is constant within a series, because a handover keeps parameters and protocolVersion (R13).

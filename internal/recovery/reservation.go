@@ -28,8 +28,8 @@ const (
 	// lostEpochCount epochs above Config.RecoveredNumber can have reservations that the log lacks.
 	lostEpochCount           = 2
 	reservationRetryInterval = 200 * time.Millisecond
-	// retryIntervalPerValidator limits the repeated requests of a validator with a partial sample to 500 a second.
-	retryIntervalPerValidator = 2 * time.Millisecond
+	// requestSpacing spreads the requests of a validator with a partial sample, which would otherwise delay the rounds after each checkpoint.
+	requestSpacing = 2 * time.Millisecond
 )
 
 // EpochReservation permits its validator to vote up to LastEpoch. Only that validator verifies the signature, when a peer shows it after a start.
@@ -91,7 +91,9 @@ type reservationState struct {
 	// ackedEpochs holds each validator's ack, and confirmedEpoch is the highest epoch that a quorum has acked.
 	ackedEpochs    []uint64
 	confirmedEpoch uint64
-	requestedAt    time.Time
+	// passPosition counts the validators that the pass of requests since requestedAt has covered.
+	requestedAt  time.Time
+	passPosition int
 	// ackCounts counts the acks of each reservation of this start above confirmedEpoch, by its last epoch.
 	ackCounts map[uint64]int
 
@@ -199,24 +201,42 @@ func (m *Machine) tickReservation(now time.Time) {
 		m.cosigning.lastEpoch = lastEpoch
 	}
 	m.recordReservationAck(self, lastEpoch)
-	if !isNew && (state.confirmedEpoch >= lastEpoch || now.Sub(state.requestedAt) < m.getReservationRetryInterval()) {
+	if !isNew && state.confirmedEpoch >= lastEpoch {
 		return
 	}
-	var targets []protocol.ValidatorIndex
-	for index, ackedEpoch := range state.ackedEpochs {
-		if ackedEpoch < lastEpoch && m.prepareReservationFor(protocol.ValidatorIndex(index)) {
-			targets = append(targets, protocol.ValidatorIndex(index))
-		}
+	if isNew || now.Sub(state.requestedAt) >= max(reservationRetryInterval, m.getPassDuration()) && state.passPosition == m.validatorCount {
+		state.requestedAt, state.passPosition = now, 0
 	}
-	state.requestedAt = now
-	m.config.Actions.SendAfterSync(state.logged[self].EncodeRequest(), targets...)
+	m.requestShortAcks(now)
 }
 
-func (m *Machine) getReservationRetryInterval() time.Duration {
+// getPassDuration returns the time over which one request to each validator is spread.
+func (m *Machine) getPassDuration() time.Duration {
 	if m.parameters.IsSampleComplete() {
-		return reservationRetryInterval
+		return 0
 	}
-	return max(reservationRetryInterval, m.shortenAtBoundary(time.Duration(m.validatorCount)*retryIntervalPerValidator))
+	return m.shortenAtBoundary(time.Duration(m.validatorCount) * requestSpacing)
+}
+
+// requestShortAcks sends the reservation to the validators that are due in this pass. All are due if a checkpoint or the first vote waits for it.
+func (m *Machine) requestShortAcks(now time.Time) {
+	state, self := &m.reservations, m.config.Self
+	first, dueCount := 0, m.validatorCount
+	if passDuration := m.getPassDuration(); passDuration > 0 {
+		if first = int(self); m.IsReserved(m.getHighestNumber()) {
+			dueCount = int(time.Duration(m.validatorCount) * min(now.Sub(state.requestedAt), passDuration) / passDuration)
+		}
+	}
+	var targets []protocol.ValidatorIndex
+	for ; state.passPosition < dueCount; state.passPosition++ {
+		peer := protocol.ValidatorIndex((first + state.passPosition) % m.validatorCount)
+		if state.ackedEpochs[peer] < m.getOwnReservedEpoch() && m.prepareReservationFor(peer) {
+			targets = append(targets, peer)
+		}
+	}
+	if len(targets) > 0 {
+		m.config.Actions.SendAfterSync(state.logged[self].EncodeRequest(), targets...)
+	}
 }
 
 // handleReservation logs at most one epoch beyond this validator's own, so a peer cannot keep the log from being reused.
