@@ -272,3 +272,18 @@ func TestEtcdOutageOfASurvivorBlocksAVouch(t *testing.T) {
 	require.NoError(t, f.StartValidators(0, 1, 2, 3, 4))
 	expectBlockedVouch(t, f)
 }
+
+// KB16: three replies do not confirm a disk in a network of six.
+func TestEtcdBareQuorumOfSixResumesAfterARestart(t *testing.T) {
+	t.Parallel()
+	cluster := startEtcd(t, 1, "http", http.DefaultClient)
+	f := startNetworkFixture(t, devnet.Options{ValidatorCount: 6, EditConfig: func(_ int, configuration *config.Config) {
+		configuration.Fencing.Endpoints = cluster.endpoints
+	}})
+	f.expectSameSnapshot(2)
+	f.KillValidators(0, 1, 2, 3, 4, 5)
+	require.NoError(t, f.StartValidators(0, 1, 2, 3))
+	require.NoError(t, f.WaitUntilVoting(newTestContext(t), 0, 1, 2, 3))
+	body, _ := f.signPayment(0, newTestPayment(0, 1, 1))
+	require.True(t, f.postPayment(0, body, 30000).isFinal())
+}

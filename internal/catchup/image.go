@@ -11,7 +11,7 @@ const (
 	prunedAnswerCount = 12
 	// snapshotMarginCheckpoints is the time that peers get to finish writing an image.
 	snapshotMarginCheckpoints = 32
-	// replayPeriod exceeds recovery.StalledNetworkTimeout, so a period ends only if the others certify checkpoints without this validator.
+	// replayPeriod is the time over which a voter measures its replay.
 	replayPeriod = 15 * time.Second
 	// A replay is slow if it needs over maxReplayPeriodCount further periods.
 	maxReplayPeriodCount = 3
@@ -35,9 +35,8 @@ func (d *Downloader) measureReplayRate(now time.Time) {
 	rate, number, network := &d.replayRate, d.env.GetHeader().Number, d.config.Genesis
 	lag, maxImageAge := d.highest.Number-number, uint64(network.ImageInterval)+snapshotMarginCheckpoints
 	switch {
-	case lag <= maxImageAge || !d.env.GetPermissions().CanVote || d.config.IsArchive || d.highest.IsSuccessorOverdue(now):
+	case lag <= maxImageAge || !d.env.GetPermissions().CanVote || d.config.IsArchive:
 		*rate = replayRate{}
-	case d.config.Members.Parameters.CountCoveringReplies() >= d.config.Members.Parameters.Quorum: // A bare quorum could not answer the stale test after an image.
 	case rate.periodStartedAt.IsZero():
 		*rate = replayRate{startNumber: number, periodStartedAt: now, periodStartNumber: number}
 	case now.Sub(rate.periodStartedAt) >= replayPeriod:
@@ -86,7 +85,7 @@ func (d *Downloader) isPruned(pull *bundlePull) bool {
 
 // PrefersImage reports whether a start that is far behind should now leave the log for an image. A disk with
 // checkpoints first applies those of its two live epochs, which show whether the network has kept its history (R16).
-// A voter stays with the log unless that is slow: after an image it would need a new stale test (R13), and lack the skipped payments.
+// A voter stays with the log unless that is slow: after an image it would lack the skipped payments.
 func (d *Downloader) PrefersImage() bool {
 	number := d.startNumber
 	if number > 0 {

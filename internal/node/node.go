@@ -90,6 +90,7 @@ type node struct {
 	// hasRunStateSync is set once a state sync has ended, with or without an image.
 	hasRunStateSync bool
 	vouch           pendingVouch
+	syncingDisk     syncingDisk
 	approvals       approvalResponder
 	// unindexedNumber is the newest checkpoint that startSaleRestore has yet to index, or nil before its first call.
 	unindexedNumber *uint64

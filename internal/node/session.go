@@ -39,6 +39,8 @@ type session struct {
 	publisher  *worker
 
 	hasStoredConflict bool
+	// registerMark is zero without a fencing register.
+	registerMark storage.RegisterMark
 }
 
 // runSessions runs one session, and another after each state sync or restore from the archive.
@@ -145,7 +147,9 @@ func (s *session) runReplica(ctx context.Context, recovery *storage.Recovery) er
 		hasPartialSample: !n.Membership.GetLatest().Parameters.IsSampleComplete(),
 	}
 	n.approvals.stopReading()
-	err = loop.run(ctx)
+	if err = loop.run(ctx); errors.Is(err, errNeedsSnapshot) {
+		n.syncingDisk.recordStatus(s.machine.GetStatus(), n.Membership)
+	}
 	n.approvals.startReading()
 	n.threads.restoreMaxCount()
 	n.health.setUnavailable("the replica has stopped")
@@ -180,6 +184,7 @@ func (s *session) newMachine(recovery *storage.Recovery, missingVoteEpoch uint64
 		Certificate:       recovery.Certificate,
 		IsStale:           recovery.IsStale,
 		IsVouched:         n.vouch.recordOpen(recovery),
+		IsKnownCurrent:    n.syncingDisk.recordOpen(recovery, n.Membership) || s.registerMark.HasVoted,
 		HasLostVotes:      recovery.HasLostVotes,
 		AwaitsOffline:     recovery.AwaitsOffline,
 		MissingVoteEpoch:  missingVoteEpoch,
@@ -304,6 +309,7 @@ func (s *session) publishStatus(now time.Time, status replica.Status) {
 	s.node.server.SetAdmission(status.Admission, status.HasBacklog)
 	s.node.health.setStatus(now, status)
 	s.node.vouch.recordStatus(&status)
+	s.markRegisteredVote(&status)
 	s.tickMembership(&status)
 	s.storeConflict(status.Conflict)
 	s.node.threads.sampleUsage(now)

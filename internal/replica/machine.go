@@ -109,6 +109,8 @@ type Status struct {
 	IsObserver bool
 	// LacksReservation means that the validator votes, and applies no further certified checkpoint until a quorum has acked its reservation (R13).
 	LacksReservation bool
+	// IsKnownCurrent is recovery.Permissions.IsKnownCurrent.
+	IsKnownCurrent bool
 	// IsUpgradeDue means that the network will activate a wire version that this binary lacks.
 	IsUpgradeDue bool
 	// IsIsolated means that the validator declines payments, because it hears too few others to learn their outcomes.

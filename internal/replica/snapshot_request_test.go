@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
@@ -43,7 +42,7 @@ func TestValidatorThatWasCutOffAsksForAnImageIfThatIsShorter(t *testing.T) {
 		"fast replay":             {func(n *testNetwork) { n.limitBundleRate(300 * time.Millisecond) }, false},
 		"live epochs not applied": {func(n *testNetwork) { n.limitBundleRate(time.Minute) }, false},
 		"archive":                 {func(*testNetwork) {}, false},
-		"quorum needs it":         {func(n *testNetwork) { n.replicas[4] = nil }, false},
+		"quorum needs it":         {func(n *testNetwork) { n.replicas[4] = nil }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := cutOffBeyondAnImage(t, 5, func(config *Config) { config.IsArchive = name == "archive" })
@@ -55,18 +54,20 @@ func TestValidatorThatWasCutOffAsksForAnImageIfThatIsShorter(t *testing.T) {
 	}
 }
 
-// After an image, it would need a stale test, which a bare quorum of six cannot answer (KB16).
-func TestVoterTakesNoImageIfABareQuorumCannotConfirmIt(t *testing.T) {
+// A bare quorum of six cannot answer a stale test (KB16), so the Replica after the state sync needs Config.IsKnownCurrent.
+func TestBareQuorumOfSixResumesAfterAVotersStateSync(t *testing.T) {
 	n := cutOffBeyondAnImage(t, 6)
 	n.limitBundleRate(time.Second)
-	n.runFor(25 * time.Second)
-	require.False(t, n.replicas[0].downloader.IsAwaitingImage())
+	clear(n.replicas[n.genesis.Parameters.Quorum:])
+	n.waitUntil("a request for an image", func() bool { return n.replicas[0].downloader.IsAwaitingImage() })
+	isKnownCurrent, disk, source := n.replicas[0].GetStatus().IsKnownCurrent, n.disks[0], n.disks[1]
+	disk.bundles, disk.transitions, disk.certificate, n.isLost = source.bundles, source.transitions, source.certificate, nil
+	n.stopValidator(0)
+	n.startValidator(0, func(config *Config) { config.FollowsStateSync, config.IsKnownCurrent = true, isKnownCurrent })
+	n.requireResumption(len(n.disks))
 }
 
 func TestValidatorThatTheQuorumNeedsCatchesUpWithinAMinute(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB118", "the validator is not ready") {
-		return
-	}
 	n := cutOffBeyondAnImage(t, 5)
 	n.limitBundleRate(2 * time.Second)
 	n.replicas[4] = nil

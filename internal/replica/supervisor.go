@@ -160,6 +160,7 @@ func (s *Supervisor) endMember() (isContinuing bool) {
 	config.Certificate = ended.config.Certificate
 	ended.config.Egress.RemoveFlows()
 	config.IsStale, config.HasLostVotes = ended.recovery.GetPhase().IsStale(), ended.recovery.GetPermissions().NeedsApprovals
+	config.IsKnownCurrent = config.IsKnownCurrent && config.HasRegister && !config.IsStale // Only a register excludes a standby's votes in the next series.
 	if !config.IsStale {
 		config.MissingVoteEpoch, config.FirstStampNumber = 0, 0
 	}

@@ -14,16 +14,14 @@ Keeping the pass across a state sync would solve the first. No threshold solves 
 
 - The rest would take over 45 s, so the validator would miss the 60 s of `progress`. A faster replay skips no payment.
 - The image has fewer bytes than the bundles that it skips, by an estimate.
-- The others keep certifying checkpoints, so they do not need its vote and can answer its stale test.
-- A bare quorum could answer that test too. Without this condition, a model reviewer halted six validators by crashing two during the download.
 - It has applied its two live epochs, which show a conflict. It is no archive.
 
 Five processes, 1 Mbit/s, a partition of 90 checkpoints with 97,000 payments, an interval of 8, one run each: ready after 24 s and 2.6 MB, instead of 111 s and 13.5 MB.
-With a second validator killed, the quorum needed this one, so it kept to the log, and payments resumed after 98 s.
 
-**Cost.** Such a validator has no record of the skipped payments.
+**Second fix** (`node/syncing_disk.go`). At first it also kept to the log if the quorum needed it, and at the sizes of KB16, where a model reviewer had halted six validators by crashing two during the download.
+With a second validator killed in the run above, payments resumed after 98 s. A voter's disk is now [known to be current](../../docs/restarts.md#disks-that-are-known-to-be-current) after its state sync, so both conditions are gone. That run was not repeated.
 
-**Still open** where these conditions fail: `TestValidatorThatTheQuorumNeedsCatchesUpWithinAMinute` is expected to fail.
+**Cost.** Such a validator has no record of the skipped payments. In a bare quorum, it votes 10 s after the download.
 
-**Tests.** `TestValidatorThatWasCutOffForLongCompletesABareQuorum` and `TestValidatorThatWasCutOffAsksForAnImageIfThatIsShorter`.
+**Tests.** `TestValidatorThatTheQuorumNeedsCatchesUpWithinAMinute`, `TestBareQuorumOfSixResumesAfterAVotersStateSync`, which replaces a test of the second condition, `TestValidatorThatWasCutOffForLongCompletesABareQuorum` and `TestValidatorThatWasCutOffAsksForAnImageIfThatIsShorter`.
 The latter replaces an expected failure that demanded an image although its replay took no time, which only the undone fix could pass.

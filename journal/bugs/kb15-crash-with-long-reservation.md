@@ -1,6 +1,6 @@
 # KB15: a crash above 128 validators, with a short downtime
 
-**Found by** a model's reasoning about [long reservations](../disk-identity.md#above-128-validators). **Partly fixed.**
+**Found by** a model's reasoning about [long reservations](../disk-identity.md#above-128-validators). **Partly fixed:** up to 512 validators, and at any size with a fencing register.
 
 **Symptom.** A validator that crashed, and returned after two checkpoints but before the end of its reservation, was marked stale.
 
@@ -24,9 +24,25 @@ One simulator run each, at 100 payments/s. The 2,000 validators ran 8 to a machi
 | 2,000 | Long | 2,739 | 744 ms | 849 ms |
 | 2,000 | For each checkpoint | 6,645 | 1,462 ms | 2,078 ms |
 
-So up to about 500 validators the rule would be affordable. That needs a migration of the stored long reservations, which was not built.
+So up to about 500 validators the rule would be affordable.
 
-With long reservations no fix is possible for two or more such disks. Let A and B crash, and complete a bare quorum later. In another run they go on voting, too far away to be in any certificate,
+**Second fix** (`membership/configuration.go`, `recovery/reservation.go`). From wire version 10 on, networks of up to 512 validators reserve each checkpoint. The version changes at a drain, which begins new reservations, so nothing is migrated.
+Handovers needed three additions: the lag limit for these reservations too, new acks for one beyond what a new key claims, and a reservations file after a new key's recovery.
+A burst of requests after each checkpoint delayed the rounds, so they are 2 ms apart, and end with the quorum.
+
+One simulator run each of 512 validators, 8 to a machine, at 100 payments/s for 8 s:
+
+| Reservations | Datagrams/s that a validator receives | p50 | p99 |
+|---|---|---|---|
+| Long | 2,730 | 667 ms | 804 ms |
+| For each checkpoint, in one burst | 3,131 | 702 ms | 849 ms |
+| For each checkpoint, spread (chosen) | 3,039 | 689 ms | 813 ms |
+
+It was not measured on real processes or at the peak rate. Between 129 and 512 validators, an image now passes by the rule of the smaller networks, which loses no more votes than a pass by lag.
+
+**Third fix.** A disk that its fencing register shows current [passes in a bare quorum](../../docs/restarts.md#disks-that-are-known-to-be-current); see [KB16](kb16-intact-disks-wait.md).
+
+With long reservations and no register, no fix is possible for two or more such disks. Let A and B crash, and complete a bare quorum later. In another run they go on voting, too far away to be in any certificate,
 finalize a payment with the absent validators and f liars, and return to images. Their messages to the other validators are lost, so all honest ones that run have the same disks and messages in both.
 
-**Tests.** `TestOpenTestOutlastsACleanStopUntilTheOperatorVouches`. `TestCrashedDiskCompletesAQuorumBeforeItsLongReservationEnds` is expected to fail.
+**Tests.** `TestCrashedDisksCompleteAQuorumInSampledNetwork`, `TestImageWithoutSignaturesIsStaleInSampledNetwork`, `TestKnownCurrentDisksCompleteAQuorumBeforeTheirLongReservationsEnd` and `TestOpenTestOutlastsACleanStopUntilTheOperatorVouches`. `TestCrashedDiskCompletesAQuorumBeforeItsLongReservationEnds` is expected to fail.

@@ -47,13 +47,16 @@ The reviewer found no unsafe run within f. Beyond f, cosigning lost payments ([K
 | It copies the others' locks into its report | A copied false lock makes an entry eligible |
 | It trusts the others' signatures, without a nonce | Two validators that lose their votes could each cosign the other's earlier vote |
 
-**Still open.** These wait unmarked, name the cause, and resume with more validators or `vouch --disk-is-current`:
+**Later fixes.** Up to 512 validators, a crash causes no claim any more, because each checkpoint is reserved ([KB15](kb15-crash-with-long-reservation.md), `TestCrashedDisksCompleteAQuorumInSampledNetwork`).
+A disk that its fencing register shows current passes despite any claim ([KB16](kb16-intact-disks-wait.md), `TestKnownCurrentDiskResumesDespiteAClaim`).
+
+**Still open** without a register. These wait unmarked, name the cause, and resume with more validators or `vouch --disk-is-current`:
 
 - *A quorum needs an unconfirmed disk right after an upgrade or a restart of all.* Any rule that resumes there loses the payments of KB173. `TestQuorumResumesAfterAnUpgradeWithALaggingDisk` is expected to fail.
 - *A quorum needs two unconfirmed disks, or one where n+f is odd* ([KB16](kb16-intact-disks-wait.md)). No fix is possible. Of ten validators, A and B stop early, and A to G start the new binary.
   In the other run, A and B went on voting, too far away to be in any certificate, finalized a payment with C, D and the three absent validators, and returned to images. C and D lie. The earlier version logged nothing about those votes at E, F or G,
   so the five honest validators have the same disks and messages in both runs. `TestQuorumResumesAfterAnUpgradeWithTwoLaggingDisks` is expected to fail.
-- *Above 128 validators, a peer has just returned from a crash.* P passes, and the network falls to a bare quorum before P has its tables. V then needs P's reply. In the other run, P and V are images, and V's later reservation
+- *With long reservations, a peer has just returned from a crash.* P passes, and the network falls to a bare quorum before P has its tables. V then needs P's reply. In the other run, P and V are images, and V's later reservation
   was acked only by P, the liars and the absent validators. With two validators like V, the same proof applies.
   Cosigning for a single one was built and rejected. With seven replicas and long reservations it resumed in 13 s of virtual time, but only if P stated its votes right after its restart, which is the cause of KB173. [KB15](kb15-crash-with-long-reservation.md) has a second reason.
   `TestQuorumResumesRightAfterAPeerHasReturnedFromACrash` is expected to fail.
