@@ -16,6 +16,10 @@ from view 4 on, and counts no validator that has just restarted ([KB173](kb173-c
   If P lies, the same holds for Y. Statuses are unsigned, so the liars can act as in the run without a liar, whose checkpoint would reverse a final payment in one of the other two.
 - *One of those two is eligible by its counts.* An R10 that prefers that one was built and rejected. At n = 130 it settled 30 locks against 6 in 12 s of virtual time, but liars can give 29 instead, which is the case above.
   With three recent images among five validators, it also replaced a survivor's locked payment by their rival, where the present rule keeps the lower ID.
+- *The rival is in the open epoch, and its holder lacks the statements of `exclude` others.* Only validators with all their live votes give one. Those that have just restarted can run on recent disk images, as in [KB173](kb173-cosigner-with-images.md).
+
+The first argument holds for unsigned statuses. With signed ones, a lock could show its sample's votes, which few liars would have for the rival of a decided entry.
+That is another voting protocol: each validator would sign every status, and store 137 of them for each lock at n = 2,000. It was not built.
 
 **Tests.** `TestLiarsCannotHoldEntryBetweenThresholds` (20 and 130 validators), `TestBareQuorumSettlesEntryDespiteLockOnExcludedRival` (10 and 130), `replica/rival_locks_test.go` (130 and 150), three mutations of R15 and `TestProvisionalEntryDoesNotDisplaceEligibleLock`.
 `TestBareQuorumSettlesLocksOnTwoRivals`, in which neither rival is excludable, is expected to fail.

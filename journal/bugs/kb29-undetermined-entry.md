@@ -45,6 +45,11 @@ Such a rule was built: the validator that rejects V collects the locked credits 
 It was rejected, because that needs the answers of the validators that have just returned. More than f recent images among those could get a funded payment refused where the network now waits, as in [KB173](kb173-cosigner-with-images.md). Without their answers, the run stayed blocked.
 With three of ten disks erased, a model tester's run was blocked for 220 s, until all three were vouched for.
 
+That argument needs rounds that can decide V. So one more attempt gave no void without a proof a lock, which makes each excludable by an honest quorum and leaves its refusal to a checkpoint.
+It broke 7 tests of the replicas. A refusal took 2.05 s instead of under 1 s, and none came while a faulty leader withheld a certificate (`TestLockOnPrivateBatchDelaysNoUnrelatedRefusal`).
+A faulty batcher kept an unfunded payment alive for longer (`TestFaultyBatcherCannotKeepAnUnfundedPaymentAlive`), and `TestUnfundedPaymentIsRefusedDespiteALaterCredit` failed too.
+By R8, such a void also needs the votes of 12 reports at n = 20, so a leader's quorum with two liars can omit it each time. It was discarded.
+
 **Tests.** `TestBareQuorumSettlesUndeterminedEntry` (10, 20 and 130 validators, also with votes for a rival), `TestBareQuorumSettlesUndeterminedVoid`, `TestBareQuorumSettlesUndeterminedVoidWithLaterCredit`,
 `TestBareQuorumSettlesManyUndeterminedEntries`, `TestFirstViewRejectsManyProvisionalPayments`, `TestFalseLockOfLeaderGetsNoQuorum`,
 `TestRivalOfProvisionalEntryIsNeverLocked` and the mutations of R15. `TestBareQuorumSettlesUndeterminedVoidWithLockedCredit` is expected to fail.

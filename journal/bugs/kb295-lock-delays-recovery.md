@@ -4,6 +4,11 @@
 
 **Cause.** One survivor has locked a void that the others reject (R15). It withholds its approval for 12 views with a proposal (R16). In virtual time, three checkpoints then take 73 s with 5 validators and 74 s with 10.
 
-**Not built.** Fewer or shorter views would drop locked entries sooner, and those can have been final on the lost disks.
+**Failed attempt.** After three views with a proposal, a survivor no longer required its locks on voids without a proof, the only entries that R15 rejects here. The checkpoint of 10 validators then formed within 30 s.
+But a survivor cannot tell why a view has failed. With no rejecting validator and approvals that were 24 s late, as behind a slow link, the checkpoint omitted a void that the present rule keeps.
+That void can have been final on the lost disks, so a refusal would be taken back. The change was discarded.
 
-**Test.** Expected to fail: `TestLockThatNoProposalCanKeepDelaysRecoveryByUnder30Seconds`.
+**Left to try.** The rejecting validator could name the void in a new message, and only that would end the retention. Leaders would also have to omit it while they retain the other locks.
+It would still drop the void sooner in a quorum that does not need that validator.
+
+**Tests.** `TestRecoveryKeepsLockedVoidDespiteLateApprovals` fails with the attempt. Expected to fail: `TestLockThatNoProposalCanKeepDelaysRecoveryByUnder30Seconds`.

@@ -57,3 +57,12 @@ The four validators of run 1 have no register, or they would know that they are 
 A report now states that its validator was vouched for, and counts like a vote. A request for approvals could not be that signal, because one liar could then switch the rule off.
 
 Tests: the four `...WithRegisters` of `internal/replica`, and six mutations.
+
+### The wait above 128 validators
+
+With partial samples, a decided entry can have at most f votes in a bare quorum, and too many locks to be excluded. If it has expired, the rule then blocks the checkpoint.
+With 150 validators and 7 locks, none formed in 30 s of virtual time. Without registers, the same run kept the payment.
+
+No rule ends that wait and keeps both promises. Let the set P, of at most f validators, report the votes and locks. In one run P is honest, and the absent validators have decided the entry in time, so the checkpoint must hold it.
+In another, P includes the batcher and lies, and the entry was first packed after its expiry, so the checkpoint must not hold it. Statuses are unsigned, so the rest of the quorum has the same disks, clocks and messages in both.
+`TestBareQuorumWithRegistersKeepsDecidedPaymentAfterItsExpiry` is expected to fail.
