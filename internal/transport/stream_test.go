@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -23,10 +25,19 @@ func TestStalledStreamsHoldOnlyWhatTheySent(t *testing.T) {
 	const stalledCount = 24
 	configs := createConfigs(t, 2+stalledCount)
 	receiver, sender := startPair(t, configs)
+	// streamTimeout runs from each write, so all handshakes and all encryption precede the first one.
+	var stalled []*Transport
 	for _, config := range configs[2:] {
-		writer := openStream(t, startTransport(t, config), 0)
-		records := writer.appendRecord(writer.appendRecord(nil, binary.BigEndian.AppendUint32(nil, MaxPayloadBytes)), createPayload(wire.KindBundle, maxRecordBytes))
-		if _, err := writer.connection.Write(records); err != nil {
+		stalled = append(stalled, startTransport(t, config))
+	}
+	records, bundle := map[*streamWriter][]byte{}, createPayload(wire.KindBundle, 3<<20)
+	for _, transport := range stalled {
+		writer := openStream(t, transport, 0)
+		records[writer] = writer.appendRecord(writer.appendRecord(nil, binary.BigEndian.AppendUint32(nil, MaxPayloadBytes)), createPayload(wire.KindBundle, maxRecordBytes))
+	}
+	for writer, content := range records {
+		require.NoError(t, writer.connection.SetDeadline(time.Time{}))
+		if _, err := writer.connection.Write(content); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -37,7 +48,7 @@ func TestStalledStreamsHoldOnlyWhatTheySent(t *testing.T) {
 		return storage.totalBytes == stalledCount*maxRecordBytes
 	}
 	waitUntil(t, "each stalled stream holds one record", holdsStalledRecords)
-	sendPayloads(sender, 0, createPayload(wire.KindBundle, 3<<20))
+	sendPayloads(sender, 0, bundle)
 	receiveMessages(t, receiver, 1)
 	waitUntil(t, "the bundle has passed the streams that are still stalled", holdsStalledRecords)
 }
