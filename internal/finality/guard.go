@@ -17,7 +17,9 @@ const targetLifetime = 8
 type VoidGuard struct {
 	tracker    *Tracker
 	canWitness func(account payment.Address) bool
-	credits    [2]creditSet // by the parity of the epoch
+	// marginWeight is 0 before EnableMargin.
+	marginWeight uint64
+	credits      [2]creditSet // by the parity of the epoch
 	// horizons holds, by target, the last epoch with a live credit when this validator first saw a void of the target.
 	horizons map[payment.ID]uint64
 	// targets holds the targets that were unpayable when a void arrived. targetPayers covers their payers.
@@ -34,11 +36,12 @@ type voidTarget struct {
 type creditSet struct {
 	epoch   uint64
 	batches []*lane.Batch
-	// indexes and keys cover the first readCount batches, and byPayee the first listedCount.
+	// indexes and keys cover the first readCount batches, and byPayee and sumsByPayee the first listedCount.
 	readCount, listedCount int
 	indexes                []uint64 // bit set of account indexes
 	keys                   map[payment.Address]bool
 	byPayee                map[payment.Address][]*lane.Payment
+	sumsByPayee            map[payment.Address]uint64
 }
 
 // NewVoidGuard returns a VoidGuard that must see every batch of the voter, in the same order. canWitness reports

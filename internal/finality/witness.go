@@ -17,7 +17,11 @@ const maxWitnessCredits = 64
 
 // AddWitness sets the witness of a void with payment.AuthorityUnpayable, if this validator would then vote for it in the open epoch.
 func (g *VoidGuard) AddWitness(void *payment.Void) (isAdded bool) {
-	witness, isKnown := g.computeWitness(lane.NewVoidTarget(void))
+	target := lane.NewVoidTarget(void)
+	witness, isKnown := g.computeWitness(target)
+	if creditSum := g.sumLiveCredits(target); creditSum > 0 && g.hasMargin(target, creditSum) {
+		witness, isKnown = marginWitness, true
+	}
 	if isKnown {
 		lane.SetWitness(void, witness)
 	}
@@ -25,6 +29,9 @@ func (g *VoidGuard) AddWitness(void *payment.Void) (isAdded bool) {
 }
 
 func (g *VoidGuard) matchesWitness(witness lane.Witness, target *lane.Payment) bool {
+	if witness == marginWitness {
+		return g.hasMargin(target, g.sumLiveCredits(target))
+	}
 	expected, isKnown := g.computeWitness(target)
 	return isKnown && witness == expected
 }
@@ -73,12 +80,13 @@ func (c *creditSet) listCredits(account accountRef) []*lane.Payment {
 		return nil
 	}
 	if c.byPayee == nil {
-		c.byPayee = map[payment.Address][]*lane.Payment{}
+		c.byPayee, c.sumsByPayee = map[payment.Address][]*lane.Payment{}, map[payment.Address]uint64{}
 	}
 	for _, batch := range c.batches[c.listedCount:] {
 		for index := range batch.Payments {
 			if entry := &batch.Payments[index]; isCredit(entry) {
 				c.byPayee[entry.Payee] = append(c.byPayee[entry.Payee], entry)
+				c.sumsByPayee[entry.Payee] = addSaturated(c.sumsByPayee[entry.Payee], entry.Amount)
 			}
 		}
 	}

@@ -14,12 +14,12 @@ import (
 
 // measureBusyShopRefusal returns the longest time to the refusal of an unfunded payment of wallet 1, which pays and is paid in each tick.
 // The voids start at different times of an epoch.
-func measureBusyShopRefusal(t *testing.T) (maxLatency time.Duration) {
+func measureBusyShopRefusal(t *testing.T, amount uint64) (maxLatency time.Duration) {
 	// The live credits exceed those that a witness can name.
 	const creditsPerTick, timeout = 4, 20 * time.Second
 	for delay := time.Duration(0); delay < testTiming.EpochInterval; delay += testTiming.EpochInterval / 8 {
 		n := startTestNetwork(t, 10, 2)
-		unfunded := n.signPurchase(2 * testBalance)
+		unfunded := n.signPurchase(amount)
 		voidTick := uint64((testTiming.EpochInterval + delay) / testTiming.Tick)
 		isRefusal := func(reply gateway.Reply) bool {
 			return reply.Outcome.ID == unfunded.ID && reply.Outcome.Status == payment.StatusRefused
@@ -42,11 +42,17 @@ func measureBusyShopRefusal(t *testing.T) (maxLatency time.Duration) {
 	return maxLatency
 }
 
-// R14 makes such a void wait for a closing epoch, and then for the checkpoints of the credits that were live at its first entry.
+const lateRefusal = "the refusal takes over 5 s"
+
+// KB1429
 func TestUnfundedPaymentOfABusyShopIsRefusedInTime(t *testing.T) {
-	const lateRefusal = "the refusal takes over 5 s"
+	require.LessOrEqual(t, measureBusyShopRefusal(t, 2*testBalance), 5*time.Second, lateRefusal)
+}
+
+// Without a margin, R14 makes the void wait for a closing epoch, and then for the checkpoints of the credits that were live at its first entry.
+func TestNearlyFundedPaymentOfABusyShopIsRefusedInTime(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB1429", lateRefusal) {
 		return
 	}
-	require.LessOrEqual(t, measureBusyShopRefusal(t), 5*time.Second, lateRefusal)
+	require.LessOrEqual(t, measureBusyShopRefusal(t, testBalance+700), 5*time.Second, lateRefusal)
 }

@@ -81,6 +81,9 @@ func (r *Replica) composePackages(now time.Time) {
 	}, r.header.Number)
 	r.detector = r.leases.GetDetector()
 	r.voidGuard = finality.NewVoidGuard(r.tracker, r.canWitness)
+	if members.ProtocolVersion >= wire.Version10 {
+		r.voidGuard.EnableMargin(&members.Parameters)
+	}
 	replayGuard := finality.NewReplayGuard(r.tracker)
 	r.voter = snow.NewVoter(snow.Config{
 		Parameters: &members.Parameters, LaneCount: members.LaneCount, Preference: config.Preference,
