@@ -42,6 +42,7 @@ type BatchResult struct {
 // SubmitBatch is Submit for any number of payments, in any order, at a fraction of the cost. The result has one element for each
 // entry, at the same index. A payment that fails affects only the later sequence numbers of its payer.
 // An unfunded payment is refused only once the entries that pay its payer have their results; of two that wait for each other, the first is.
+// One that is too small to create its payee waits for the entries that pay that.
 //
 // Up to 64 payments share a request, and up to 32 requests are open. Without a deadline of ctx, each gets Config.Timeout.
 // Config.OnDeclined and Config.OnContested are called, concurrently, only for the payments that a gateway declines or reports behind a gap.
@@ -256,7 +257,8 @@ func (g *paymentGroup) recordReplies(leader *submission, request failover.Reques
 			schedule.settlePayment(member.batchPayment, false)
 		case !hasLines || kind == failover.AnswerUnavailable:
 		case kind != failover.AnswerPending || result.response.IsForgotten:
-			member.hasLeft = true
+			failure, hasStatus := errors.AsType[*statusError](result.err)
+			member.hasLeft, member.isTooSmall = true, hasStatus && failure.Code == "deposit_too_small"
 			schedule.separatePayment(member.batchPayment)
 		case result.response.IsBehindGap:
 			member.hasLeft = schedule.recordGap(member.batchPayment)

@@ -18,8 +18,10 @@ type batchPayment struct {
 	isInGroup, isAlone, isSettled bool
 	// isOrderStrict means that it was in a cycle of waits, so that it now waits only for the credits that precede it.
 	isOrderStrict bool
-	// knownCreditCount is the settledCreditCount of its payer when it was last sent.
-	knownCreditCount int
+	// isTooSmall means that its last decline was for the first deposit of its payee.
+	isTooSmall bool
+	// These are the settledCreditCount of its payer and of its payee when it was last sent.
+	knownCreditCount, knownDepositCount int
 }
 
 // batchAccount holds what a batch does with one account.
@@ -27,6 +29,8 @@ type batchAccount struct {
 	// debits and credits are sorted by order. findUnsettled removes their settled prefixes.
 	debits, credits    []*batchPayment
 	settledCreditCount int
+	// deposits is credits without a prefix of those that are settled or too small.
+	deposits []*batchPayment
 	// blocker is nil, or the debit for which the later ones wait in held. It can wait there for credits itself.
 	blocker *batchPayment
 	held    []*batchPayment
@@ -36,7 +40,8 @@ type batchAccount struct {
 
 // batchSchedule decides when each payment of a batch is sent. clients/typescript/src/batch_schedule.ts does the same. It keeps two rules:
 //
-//   - Only a submission of its own can void a payment, and that starts after the credits of its payer are settled.
+//   - Only a submission of its own can void a payment, and that starts after the credits of its payer are settled,
+//     and those that can create its payee if it is too small for that.
 //   - The payments behind a blocked one are in no request, so they delay no other payer.
 type batchSchedule struct {
 	queue          []*batchPayment // the next one is last
@@ -64,6 +69,7 @@ func newBatchSchedule(payments []*batchPayment) *batchSchedule {
 		orderedCounts[listed.payer]++
 		if ordered.order = index; ordered.payee != ordered.payer {
 			ordered.payee.credits = append(ordered.payee.credits, ordered)
+			ordered.payee.deposits = ordered.payee.credits
 		}
 	}
 	return s
@@ -92,7 +98,8 @@ func (s *batchSchedule) takeGroup(size int) (group, behindGap []*batchPayment) {
 		if next := s.queue[len(s.queue)-1]; next.payer.hasGap {
 			behindGap = append(behindGap, next)
 		} else if !next.holdIfBlocked() {
-			next.isInGroup, next.knownCreditCount, group = true, next.payer.settledCreditCount, append(group, next)
+			next.isInGroup, group = true, append(group, next)
+			next.knownCreditCount, next.knownDepositCount = next.payer.settledCreditCount, next.payee.settledCreditCount
 		}
 	}
 	return group, behindGap
@@ -106,9 +113,26 @@ func (p *batchPayment) holdIfBlocked() bool {
 	return isBlocked
 }
 
-func (s *batchSchedule) awaitsCredit(debit *batchPayment) bool {
-	credit := findUnsettled(&debit.payer.credits)
-	return credit != nil && (credit.order < debit.order || !debit.isOrderStrict)
+// findAwaited returns the entry whose result p needs before its void, or nil.
+func (p *batchPayment) findAwaited() *batchPayment {
+	isAwaited := func(credit *batchPayment) bool { return credit.order < p.order || !p.isOrderStrict }
+	if credit := findUnsettled(&p.payer.credits); credit != nil && isAwaited(credit) {
+		return credit
+	}
+	for payee := p.payee; p.isTooSmall && len(payee.deposits) > 0; payee.deposits = payee.deposits[1:] {
+		if deposit := payee.deposits[0]; deposit.isSettled || deposit.isTooSmall {
+			continue
+		} else if isAwaited(deposit) {
+			return deposit
+		}
+		break
+	}
+	return nil
+}
+
+// canSucceed reports whether an entry that was settled after the last sending of p can have removed the cause of its decline.
+func (p *batchPayment) canSucceed() bool {
+	return p.knownCreditCount < p.payer.settledCreditCount || p.isTooSmall && p.knownDepositCount < p.payee.settledCreditCount
 }
 
 // separatePayment takes a payment out of its group. It sets isAlone unless it holds the payment.
@@ -116,7 +140,7 @@ func (s *batchSchedule) separatePayment(left *batchPayment) {
 	if left.isInGroup = false; left.holdIfBlocked() {
 		return
 	}
-	if left.isAlone = !s.awaitsCredit(left); !left.isAlone {
+	if left.isAlone = left.findAwaited() == nil; !left.isAlone {
 		left.payer.blocker, left.payer.held = left, append(left.payer.held, left)
 		s.waiting[left.payer] = true
 	}
@@ -151,9 +175,10 @@ func (s *batchSchedule) settlePayment(settled *batchPayment, hasGap bool) {
 // The caller has nothing left to send, and no open group. A debit that a credit can have funded since its decline is sent again first.
 func (s *batchSchedule) breakCycles() {
 	for account := range s.waiting {
-		if !account.blocker.isAlone && account.blocker.knownCreditCount < account.settledCreditCount {
+		if !account.blocker.isAlone && account.blocker.canSucceed() {
 			s.releaseHeld(account)
 		}
+		s.releaseIfFunded(account)
 	}
 	if len(s.queue) > 0 {
 		return
@@ -161,7 +186,7 @@ func (s *batchSchedule) breakCycles() {
 	visited := map[*batchAccount]bool{}
 	for account := range s.waiting {
 		var path []*batchAccount
-		for ; s.waiting[account] && !visited[account] && findUnsettled(&account.credits) != nil; account = findUnsettled(&account.credits).payer {
+		for ; s.waiting[account] && !visited[account] && account.blocker.findAwaited() != nil; account = account.blocker.findAwaited().payer {
 			visited[account], path = true, append(path, account)
 		}
 		if start := slices.Index(path, account); start >= 0 && !account.awaitsSubmission() {
@@ -181,7 +206,11 @@ func (a *batchAccount) awaitsSubmission() bool {
 		if stack = stack[:len(stack)-1]; account.blocker == nil || account.blocker.isAlone {
 			return true
 		}
-		for _, credit := range account.credits {
+		credits := account.credits
+		if account.blocker.isTooSmall {
+			credits = slices.Concat(credits, account.blocker.payee.deposits)
+		}
+		for _, credit := range credits {
 			if credit.isSettled {
 				continue
 			} else if credit.isAlone {
@@ -195,7 +224,7 @@ func (a *batchAccount) awaitsSubmission() bool {
 }
 
 func (s *batchSchedule) releaseIfFunded(account *batchAccount) {
-	if blocker := account.blocker; blocker != nil && !blocker.isAlone && !s.awaitsCredit(blocker) {
+	if blocker := account.blocker; blocker != nil && !blocker.isAlone && blocker.findAwaited() == nil {
 		s.releaseHeld(account)
 	}
 }

@@ -34,16 +34,21 @@ func (f *fakeNetwork) newTraceLedger() *traceLedger {
 	return &traceLedger{network: f.GetID(), changes: map[payment.Address]int64{}, sequences: map[payment.Address]uint64{}, outcomes: map[payment.ID]payment.Status{}}
 }
 
+var newAccount = payment.NewKey(genesis.DeriveTestWalletSeed(900)).GetAddress()
+
 // applyPayment returns a payment.Response or a payment.BatchProblem.
 func (l *traceLedger) applyPayment(signed *payment.Signed, isVoid bool) any {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	id := signed.ComputeID(l.network)
+	isTooSmall := signed.Payee == newAccount && l.changes[newAccount] == 0 && signed.Amount < 500
 	switch isFunded := int64(signed.Amount) <= 1000+l.changes[signed.Payer]; {
 	case l.outcomes[id] != payment.StatusPending:
 	case signed.Sequence > l.sequences[signed.Payer]:
 		return payment.Response{PaymentID: id, IsBehindGap: true}
-	case isFunded:
+	case isTooSmall && !isVoid:
+		return payment.BatchProblem{PaymentID: id, Problem: payment.Problem{Status: http.StatusUnprocessableEntity, Code: "deposit_too_small"}}
+	case isFunded && !isTooSmall:
 		l.changes[signed.Payer] -= int64(signed.Amount)
 		l.changes[signed.Payee] += int64(signed.Amount)
 		l.outcomes[id], l.sequences[signed.Payer] = payment.StatusFinal, signed.Sequence+1

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -139,7 +141,13 @@ func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []F
 	settling, captures := d.mergeFares(fares, config.CapturesOpenHolds)
 	var running sync.WaitGroup
 	slots := make(chan struct{}, maxConcurrentCaptures)
-	for index := range captures {
+	// The largest go first: one can be the operator's first deposit, for which the small ones wait in their slots.
+	order := make([]int, len(captures))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortStableFunc(order, func(first, second int) int { return cmp.Compare(captures[second].Amount, captures[first].Amount) })
+	for _, index := range order {
 		if capture := &captures[index]; capture.Status == CaptureUnknown {
 			slots <- struct{}{}
 			running.Go(func() {

@@ -124,7 +124,7 @@ func (o *reserveOpening) runStep(ctx context.Context, previous endedPayment) (en
 	case !hasOtherSigner && o.state.computeDeposit(o.amount) > 0:
 		ended, err = o.sendDeposit(ctx)
 	case !hasOtherSigner && o.state.Deadline < o.deadline:
-		ended, err = o.startLock(ctx, evidence.account)
+		ended, err = o.startLock(ctx, evidence)
 	case hasOtherSigner || !isCurrent:
 		err = fmt.Errorf("%w: no gateway proves the reserve in a recent checkpoint%s", ErrUnproven, o.client.checks.describeClock())
 	default:
@@ -161,6 +161,9 @@ func (o *reserveOpening) readEvidence(ctx context.Context, previous endedPayment
 	if evidence.account, err = readAccount(ctx, address, minCheckpoint); err != nil || evidence.account.NextSequence == 0 {
 		return evidence, err
 	}
+	evidence.hasOlderRegister = slices.ContainsFunc(registers, func(register Account) bool {
+		return register.IsVerified && register.Checkpoint.Number < evidence.account.Checkpoint.Number
+	})
 	readRegister := c.readAccountOrAbsence // A reserve can be released without a lock.
 	if o.state.Deadline > 0 || o.state.Lock != nil && o.state.Lock.Reference == previous.reference && previous.status.IsPaid() {
 		readRegister = c.readExistingAccount
@@ -225,8 +228,9 @@ func (o *reserveOpening) sendDeposit(ctx context.Context) (endedPayment, error) 
 	}))
 }
 
-// startLock records and sends the next lock, unless a concurrent call has changed the file since account was read.
-func (o *reserveOpening) startLock(ctx context.Context, account Account) (endedPayment, error) {
+// startLock records and sends the next lock, unless a concurrent call has changed the file since evidence was read.
+func (o *reserveOpening) startLock(ctx context.Context, evidence *reserveEvidence) (endedPayment, error) {
+	account := &evidence.account
 	if account.Balance == 0 && o.state.Balance == 0 {
 		return endedPayment{}, ErrReserveEmpty
 	}
@@ -237,7 +241,7 @@ func (o *reserveOpening) startLock(ctx context.Context, account Account) (endedP
 	var lock *pendingLock
 	if err := o.editState(func(state *reserveState) {
 		if state.Lock == nil && state.Deadline == o.state.Deadline && state.Checkpoint.Number == account.Checkpoint.Number {
-			lock = state.beginLock(o.deadline, payment.ComputeLastEpoch(latestNumber, reservePaymentLifetime), account, time.Now())
+			lock = state.beginLock(o.deadline, payment.ComputeLastEpoch(latestNumber, reservePaymentLifetime), evidence, time.Now())
 			state.Lock = lock
 		}
 	}); err != nil || lock == nil {

@@ -73,18 +73,22 @@ type pendingLock struct {
 	LastEpoch uint64            `json:"last_epoch"`
 	// IsClaim means that no earlier lock of this file excludes other files until this one applies.
 	IsClaim bool `json:"claim,omitempty"`
-	// MaxSequence is the highest next sequence of the reserve that this lock and the vouchers of this file explain.
+	// MaxSequence is the highest next sequence of the reserve that this lock and the proven captures of this file's vouchers explain.
 	MaxSequence uint64 `json:"max_sequence,string"`
-	// Balance precedes the lock.
+	// Balance precedes the lock, less those captures.
 	Balance uint64 `json:"balance,string"`
+	// CountsCaptures means that the next sequence before the lock had no capture that the file did not know.
+	CountsCaptures bool `json:"counts_captures,omitempty"`
 }
 
 // reserveEvidence is a reserve in the ledger. The registers of vouchers are read before the account, so its balance holds
 // their captures. The deadline is read after it, so it reflects each lock that the next sequence counts.
 type reserveEvidence struct {
 	registers map[int]uint64
-	account   Account
-	deadline  uint64
+	// hasOlderRegister means that account can hold a capture that registers lacks.
+	hasOlderRegister bool
+	account          Account
+	deadline         uint64
 	// grace is read last, and only if a deadline has passed.
 	grace payment.CaptureGrace
 }
@@ -187,7 +191,8 @@ func (s *reserveState) listRegisters(includesUnused bool) (indexes []int) {
 }
 
 // beginLock returns the next lock toward deadline. Unless an own lock lasts until that one has ended, it is a short claim.
-func (s *reserveState) beginLock(deadline, lastEpoch uint64, account Account, now time.Time) *pendingLock {
+func (s *reserveState) beginLock(deadline, lastEpoch uint64, evidence *reserveEvidence, now time.Time) *pendingLock {
+	account := &evidence.account
 	if account.Checkpoint.Cutoff.After(now) {
 		now = account.Checkpoint.Cutoff
 	}
@@ -196,8 +201,7 @@ func (s *reserveState) beginLock(deadline, lastEpoch uint64, account Account, no
 	if lock.IsClaim = int64(s.Deadline) < now.Add(checkpointTimeMargin).Unix(); lock.IsClaim {
 		lock.Deadline = min(deadline, uint64(now.Add(claimLifetime).Unix()))
 	} else {
-		uncapturedCount, _ := s.sumUncaptured()
-		lock.MaxSequence += uncapturedCount
+		lock.CountsCaptures = !evidence.hasOlderRegister
 	}
 	return lock
 }
@@ -206,9 +210,11 @@ func (s *reserveState) beginLock(deadline, lastEpoch uint64, account Account, no
 // status is pending if the validators have forgotten the outcome.
 func (s *reserveState) endLock(status payment.Status, evidence *reserveEvidence) {
 	lock, account := s.Lock, &evidence.account
-	if s.Lock = nil; status == payment.StatusRefused || evidence.deadline < lock.Deadline {
+	defer func() { s.Lock = nil }()
+	if status == payment.StatusRefused || evidence.deadline < lock.Deadline {
 		return
 	}
+	s.recordCaptures(evidence)
 	maxSequence := lock.MaxSequence
 	if account.Balance < lock.Balance { // One of the payments is no lock, such as a late release.
 		maxSequence++
@@ -216,6 +222,21 @@ func (s *reserveState) endLock(status payment.Status, evidence *reserveEvidence)
 	isFinal, isUncontested := status == payment.StatusFinal, account.NextSequence <= maxSequence
 	if account.Checkpoint.Cutoff.Unix() < int64(s.Deadline) || isFinal && isUncontested || !lock.IsClaim && (isFinal || isUncontested) {
 		s.Deadline = max(s.Deadline, lock.Deadline)
+	}
+}
+
+// recordCaptures marks the vouchers that cannot be captured any more. Only one whose number the ledger shows explains a payment of the reserve.
+func (s *reserveState) recordCaptures(evidence *reserveEvidence) {
+	for index := range s.Vouchers {
+		record := &s.Vouchers[index]
+		voucher, register := payment.Voucher{Number: record.Number, ExpiresAt: record.ExpiresAt}, evidence.registers[int(record.Number/payment.VouchersPerRegister)]
+		if record.IsCaptured || voucher.IsCapturable(register) {
+			continue
+		}
+		if record.IsCaptured = true; s.Lock != nil && s.Lock.CountsCaptures && register>>payment.VouchersPerRegister == record.ExpiresAt {
+			s.Lock.MaxSequence++
+			s.Lock.Balance -= min(s.Lock.Balance, record.Amount)
+		}
 	}
 }
 
@@ -230,12 +251,8 @@ func (s *reserveState) applyEvidence(evidence *reserveEvidence, now time.Time) (
 	if s.Deposit != nil && s.Balance >= s.Deposit.TargetBalance {
 		s.Deposit = nil
 	}
+	s.recordCaptures(evidence)
 	s.Vouchers = slices.DeleteFunc(s.Vouchers, func(record voucherRecord) bool { return s.hasPassed(record.ExpiresAt) })
-	for index := range s.Vouchers {
-		record := &s.Vouchers[index]
-		voucher := payment.Voucher{Number: record.Number, ExpiresAt: record.ExpiresAt}
-		record.IsCaptured = record.IsCaptured || !voucher.IsCapturable(evidence.registers[int(record.Number/payment.VouchersPerRegister)])
-	}
 	if hasOtherSigner = s.Lock == nil && (s.hasForeignLock(evidence, now) || s.hasForeignCapture(evidence)); hasOtherSigner {
 		s.Deadline = 0
 		s.replaceEndorsement(nil)

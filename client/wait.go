@@ -32,6 +32,8 @@ var errUnindexedSale = errors.New("client: this call requires a sale with an amo
 type ReceivedPayment struct {
 	Result
 	Payment payment.Payment
+	// IsOneOfSeveral means that its gateway has listed another payment of the sale with it. That claim has no proof.
+	IsOneOfSeveral bool
 }
 
 // PartialPaymentList holds verified payments of a sale. Nothing proves that there is no further one.
@@ -249,14 +251,17 @@ func (w *saleWait) askGateway(ctx context.Context, gateway int, delay time.Durat
 	}
 	defer w.signalChange()
 	for _, claim := range w.listUnverified(reported) {
+		claim.IsOneOfSeveral = slices.ContainsFunc(reported, func(other reportedPayment) bool {
+			return other.PaymentID != claim.PaymentID && w.sale.acceptsAmount(other.Payment.Amount)
+		})
 		if err := w.verifyPacedClaim(requestContext, &claim); err != nil {
 			return false, err
 		}
 		paysSale := w.client.checkPaidWithTime(requestContext, w.sale, &claim.Payment, &claim.Result) == nil
 		if err := w.addPayment(gateway, &claim.ReceivedPayment, paysSale); err != nil {
 			return false, err
-		} else if paysSale {
-			cancel() // No request for a further claim may delay the result.
+		} else if paysSale && claim.Evidence != EvidenceReceipt {
+			cancel() // No request for a further claim may delay the result, unless the payments are so old that each needs one.
 		}
 	}
 	return true, nil

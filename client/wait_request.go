@@ -154,7 +154,7 @@ func (r *saleReader) fetchPayments(ctx context.Context, baseURL string, query sa
 			return nil, fmt.Errorf("response repeats the known payment %s", result.PaymentID)
 		}
 		result.setRepeat(&payment.Response{AgeMillis: claim.AgeMillis, IsRepeat: claim.IsRepeat}, r.startTime, time.Now())
-		reported = append(reported, reportedPayment{ReceivedPayment{result, fields}, claim.Attestations, attestors})
+		reported = append(reported, reportedPayment{ReceivedPayment{Result: result, Payment: fields}, claim.Attestations, attestors})
 	}
 	return reported, nil
 }

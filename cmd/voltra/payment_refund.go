@@ -202,10 +202,13 @@ func (f *refundFlags) findSalePayment(session clientSession, request payment.Req
 		return payment.Payment{}, cli.ExitError{Code: cli.ExitUnknown, Err: fmt.Errorf("%w; an old sale needs its receipt", err)}
 	} else if err != nil {
 		return payment.Payment{}, err
-	} else if len(received) == 1 {
+	} else if len(received) == 1 && !received[0].IsOneOfSeveral {
 		return received[0].Payment, nil
 	}
 	var choices string
+	if len(received) == 1 {
+		choices = "\n  a gateway lists another one without proving it; 'voltra payment wait --follow' shows all"
+	}
 	for _, listed := range received {
 		choices += fmt.Sprintf("\n  %s  %s from %s", listed.PaymentID, payment.FormatAmount(listed.Payment.Amount), listed.Payment.Payer)
 	}

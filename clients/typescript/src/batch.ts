@@ -131,7 +131,7 @@ class PaymentGroup {
     const { call } = this;
     if (!this.#open.has(member)) return;
     if (answer.kind === "verified") call.settleMember(member, member.submission.buildResult(answer));
-    else if (answer.kind === "failed" || line.forgotten) call.schedule.separatePayment(member);
+    else if (answer.kind === "failed" || line.forgotten) call.schedule.separatePayment(Object.assign(member, { isTooSmall: (line.problem as JsonResponse["body"] | undefined)?.code === "deposit_too_small" }));
     else if (line.behind_gap !== true || !call.schedule.recordGap(member)) return;
     this.#open.delete(member);
     if (member.isAlone) call.submitAlone(member);

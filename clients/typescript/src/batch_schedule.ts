@@ -12,8 +12,11 @@ export interface ScheduledPayment {
   isSettled?: boolean;
   /** It was in a cycle of waits, so it now waits only for the credits that precede it. */
   isOrderStrict?: boolean;
-  /** The settledCreditCount of its payer when it was last sent. */
+  /** Its last decline was for the first deposit of its payee. */
+  isTooSmall?: boolean;
+  /** These are the settledCreditCount of its payer and of its payee when it was last sent. */
   knownCreditCount?: number;
+  knownDepositCount?: number;
 }
 
 /** What a batch does with one account. */
@@ -22,6 +25,8 @@ interface Account<T> {
   debits: T[];
   credits: T[];
   settledCreditCount: number;
+  /** credits without an end of those that are settled or too small. */
+  deposits: T[];
   /** The debit for which the later ones wait in held. It can wait there for credits itself. */
   blocker?: T;
   held: T[];
@@ -53,7 +58,7 @@ export class BatchSchedule<T extends ScheduledPayment> {
       const [ordered, payee] = [payer.debits[count]!, this.#getAccount(payer.debits[count]!.signed.payee)];
       orderedCounts.set(payer, count + 1);
       ordered.order = index;
-      if (payee !== payer) payee.credits.push(ordered);
+      if (payee !== payer) for (const list of [payee.credits, payee.deposits]) list.push(ordered);
     }
   }
 
@@ -67,7 +72,7 @@ export class BatchSchedule<T extends ScheduledPayment> {
     while (this.hasQueued && group.length < size) {
       const next = this.#queue.pop()!;
       if (this.#getPayer(next).hasGap) behindGap.push(next);
-      else if (!this.#holdIfBlocked(next)) group.push(Object.assign(next, { isInGroup: true, knownCreditCount: this.#getPayer(next).settledCreditCount }));
+      else if (!this.#holdIfBlocked(next)) group.push(Object.assign(next, { isInGroup: true, knownCreditCount: this.#getPayer(next).settledCreditCount, knownDepositCount: this.#getPayee(next).settledCreditCount }));
     }
     return { group, behindGap };
   }
@@ -76,7 +81,7 @@ export class BatchSchedule<T extends ScheduledPayment> {
   separatePayment(left: T): void {
     left.isInGroup = false;
     if (this.#holdIfBlocked(left)) return;
-    left.isAlone = !this.#awaitsCredit(left);
+    left.isAlone = !this.#findAwaited(left);
     if (left.isAlone) return;
     const payer = this.#getPayer(left);
     payer.blocker = left;
@@ -102,7 +107,7 @@ export class BatchSchedule<T extends ScheduledPayment> {
       payer.hasGap = hasGap;
       this.#releaseHeld(payer);
     }
-    const payee = this.#getAccount(settled.signed.payee);
+    const payee = this.#getPayee(settled);
     payee.settledCreditCount++;
     this.#releaseIfFunded(payee);
   }
@@ -110,15 +115,15 @@ export class BatchSchedule<T extends ScheduledPayment> {
   /** Ends the waits for later credits in each cycle of waiting accounts that no running submission can fund. The caller has nothing left to send, and no open group. */
   breakCycles(): void {
     for (const account of this.#waiting) {
-      // A credit can have funded this debit since its decline.
-      if (!account.blocker!.isAlone && account.blocker!.knownCreditCount! < account.settledCreditCount) this.#releaseHeld(account);
+      if (!account.blocker!.isAlone && this.#canSucceed(account.blocker!)) this.#releaseHeld(account);
+      this.#releaseIfFunded(account);
     }
     if (this.hasQueued) return;
     const visited = new Set<Account<T>>();
     for (const first of this.#waiting) {
       const path: Account<T>[] = [];
       let account = first;
-      for (; this.#waiting.has(account) && !visited.has(account) && findUnsettled(account.credits); account = this.#getPayer(findUnsettled(account.credits)!)) {
+      for (; this.#waiting.has(account) && !visited.has(account) && this.#findAwaited(account.blocker!); account = this.#getPayer(this.#findAwaited(account.blocker!)!)) {
         visited.add(account);
         path.push(account);
       }
@@ -134,7 +139,7 @@ export class BatchSchedule<T extends ScheduledPayment> {
   #awaitsSubmission(first: Account<T>): boolean {
     const reached = new Set([first]);
     for (const { blocker, credits } of reached) {
-      const unsettled = credits.filter(({ isSettled }) => !isSettled);
+      const unsettled = credits.concat(blocker?.isTooSmall ? this.#getPayee(blocker).deposits : []).filter(({ isSettled }) => !isSettled);
       if (!blocker || blocker.isAlone || unsettled.some(({ isAlone }) => isAlone)) return true;
       for (const credit of unsettled) reached.add(this.#getPayer(credit));
     }
@@ -143,7 +148,7 @@ export class BatchSchedule<T extends ScheduledPayment> {
 
   #getAccount(address: string): Account<T> {
     const key = address.toLowerCase();
-    if (!this.#accounts.has(key)) this.#accounts.set(key, { debits: [], credits: [], settledCreditCount: 0, held: [] });
+    if (!this.#accounts.has(key)) this.#accounts.set(key, { debits: [], credits: [], settledCreditCount: 0, deposits: [], held: [] });
     return this.#accounts.get(key)!;
   }
 
@@ -159,14 +164,25 @@ export class BatchSchedule<T extends ScheduledPayment> {
     return true;
   }
 
-  #awaitsCredit(debit: T): boolean {
-    const credit = findUnsettled(this.#getPayer(debit).credits);
-    return credit !== undefined && (credit.order! < debit.order! || !debit.isOrderStrict);
+  #getPayee(debit: T): Account<T> {
+    return this.#getAccount(debit.signed.payee);
+  }
+
+  /** Returns the entry whose result debit needs before its void. */
+  #findAwaited(debit: T): T | undefined {
+    const { deposits } = this.#getPayee(debit);
+    while (deposits.at(-1)?.isSettled || deposits.at(-1)?.isTooSmall) deposits.pop();
+    return [findUnsettled(this.#getPayer(debit).credits), debit.isTooSmall ? deposits.at(-1) : undefined].find((credit) => credit && (credit.order! < debit.order! || !debit.isOrderStrict));
+  }
+
+  /** Reports whether an entry that was settled after the last sending of debit can have removed the cause of its decline. */
+  #canSucceed(debit: T): boolean {
+    return debit.knownCreditCount! < this.#getPayer(debit).settledCreditCount || (debit.isTooSmall === true && debit.knownDepositCount! < this.#getPayee(debit).settledCreditCount);
   }
 
   #releaseIfFunded(account: Account<T>): void {
     const { blocker } = account;
-    if (blocker && !blocker.isAlone && !this.#awaitsCredit(blocker)) this.#releaseHeld(account);
+    if (blocker && !blocker.isAlone && !this.#findAwaited(blocker)) this.#releaseHeld(account);
   }
 
   /** Queues the held payments ahead of their payer's later ones. */

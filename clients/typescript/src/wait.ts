@@ -173,11 +173,13 @@ export class SaleWait {
   }
 
   async #verifyPayments(reported: ReportedPayment[], signal: AbortSignal): Promise<boolean> {
+    // Old payments have no attestations, so each needs its receipt.
+    const needsReceipts = reported.every(({ attestations }) => !attestations.text);
     try {
       for (const { attestations, ...claim } of reported) {
         if (this.#knownIds.has(claim.paymentId)) continue;
         // Once the wait has its result, a further claim gets neither a request for its receipt nor one for its time.
-        const claimSignal = this.#hasResult() ? AbortSignal.abort() : signal;
+        const claimSignal = this.#hasResult() && !needsReceipts ? AbortSignal.abort() : signal;
         await runWithTimeout(SLICE_TIMEOUT_MILLIS, claimSignal, (requestSignal) => this.#verifier.verifyPacedClaim(claim, attestations, requestSignal));
         const { result, failure } = await decideSale(this.context, this.#reader.sale, this.options.start, claim.payment, claim, claimSignal);
         if (!signal.aborted) this.#addPayment(result, !failure);

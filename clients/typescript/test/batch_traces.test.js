@@ -7,6 +7,7 @@ import { Client, Key, computePaymentId, formatPayment, parsePayment } from "../d
 import { network, payer, sale } from "./fixture.js";
 
 const { traces } = JSON.parse(readFileSync(new URL("../../../testdata/batch_traces.json", import.meta.url)));
+const NEW_ACCOUNT = (await Key.deriveTestWallet(900)).address;
 const MALFORMED_REFERENCE = "01".repeat(16);
 
 /** Returns a replacement of fetch that acts as a trusted gateway, and adds each outcome to outcomes. It applies the external payments after 2 s. */
@@ -16,8 +17,9 @@ function createLedger(outcomes, external) {
   const applyPayment = ({ payer, payee, sequence, amount, payment_id }, isVoid) => {
     if (!outcomes.has(payment_id)) {
       if (sequence > (sequences.get(payer) ?? 0n)) return { payment_id, status: "pending", behind_gap: true };
-      const isFunded = amount <= 1000n + (changes.get(payer) ?? 0n);
-      if (!isFunded && !isVoid) return { payment_id, problem: { status: 422, code: "insufficient_funds" } };
+      const isTooSmall = payee === NEW_ACCOUNT && !changes.has(payee) && amount < 500n;
+      const isFunded = !isTooSmall && amount <= 1000n + (changes.get(payer) ?? 0n);
+      if (!isFunded && !isVoid) return { payment_id, problem: { status: 422, code: isTooSmall ? "deposit_too_small" : "insufficient_funds" } };
       if (isFunded) [addChange(payer, -amount), addChange(payee, amount)];
       outcomes.set(payment_id, isFunded ? "final" : "refused");
       sequences.set(payer, sequence + 1n);

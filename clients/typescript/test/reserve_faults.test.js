@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import * as voltra from "../dist/index.js";
+import { beginLock, endLock } from "../dist/reserve/ownership.js";
 import { attestOutcome, network } from "./fixture.js";
 import { createStorage } from "./memory_storage.js";
 import { createRequest, getNowSeconds, operator, owner, reserve, startLedger, takeFare } from "./reserve_ledger.js";
@@ -25,6 +26,32 @@ test("an old storage signs nothing beside a new one", async (context) => {
   await assert.rejects(ledger.fundReserve(older, 2000n, HOUR_SECONDS), { code: "locked" });
   ledger.passSeconds(HOUR_SECONDS + 1);
   await ledger.fundReserve(older, 2000n, HOUR_SECONDS);
+});
+
+test("KB2004: an uncaptured voucher explains no lock of another storage", async (context) => {
+  const [ledger, storage] = [await startLedger(context), createStorage()];
+  const older = await ledger.openStorage(storage);
+  await ledger.fundReserve(older, 2000n, 100);
+  await takeFare(older, 300n);
+  const [state, nowSeconds] = [JSON.parse(storage.lines[0]), getNowSeconds()];
+  const readEvidence = (addedCount, deadline, cutoffSeconds, register = 0n) =>
+    ({ registers: new Map([[0, register]]), deadline, account: { balance: 2000n - (register ? 300n : 0n), nextSequence: ledger.sequence + addedCount, checkpoint: { number: 7, cutoffMillis: 1000 * cutoffSeconds } } });
+  const [deadline, captured] = [nowSeconds + HOUR_SECONDS, (BigInt(state.deadline) << 32n) | 1n];
+  for (const [addedCount, register, isAdopted] of [[1n, 0n, true], [2n, 0n, false], [2n, captured, true], [3n, captured, false]]) {
+    const extended = { ...structuredClone(state), lock: beginLock(state, deadline, 99, readEvidence(0n, state.deadline, nowSeconds), nowSeconds) };
+    endLock(extended, undefined, readEvidence(addedCount, deadline, nowSeconds + 1000, register));
+    assert.equal(extended.deadline === deadline, isAdopted, `${addedCount} payments and register ${register}`);
+  }
+});
+
+test("KB2007: the largest fare, which can create the operator's account, is sent first", async (context) => {
+  const [ledger, journal] = [await startLedger(context), createStorage()];
+  const [reserveWallet, fares] = [await ledger.openStorage(), []];
+  await ledger.fundReserve(reserveWallet, 5000n, HOUR_SECONDS);
+  for (const amount of [...Array(130).fill(10n), 200n]) fares.push(await takeFare(reserveWallet, amount));
+  await ledger.captureFares(fares, journal);
+  const records = journal.lines.map((line) => JSON.parse(line));
+  assert.ok(records.findIndex(({ payment }) => payment.amount === "200") < records.findIndex(({ status }) => status === "final"));
 });
 
 test("KB1614: a reserve keeps its expired vouchers during a grace", async (context) => {

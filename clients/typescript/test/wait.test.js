@@ -4,7 +4,7 @@ import { createServer } from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, computePaymentId } from "../dist/index.js";
-import { attestOutcome, network, payer, sale } from "./fixture.js";
+import { attestOutcome, buildReceipt, network, payer, sale, startGateways } from "./fixture.js";
 
 /** Each behavior lists the sequence numbers of the payments that the gateway reports, and the amount that it gets attested. */
 const behaviors = { honest: [[0n, 1n], 350n], hideBoth: [[], 350n], hideSecond: [[0n], 350n], attestSmaller: [[0n, 1n], 1n], stall: undefined, slowProof: [[0n, 1n], 350n] };
@@ -164,4 +164,15 @@ test("the forged proofs of a gateway are paced across waits", async (context) =>
   const { mock } = context.mock.method(network, "verifyAttestations");
   await Promise.all(Array.from({ length: 30 }, () => assert.rejects(client.waitForPayments(sale, { timeoutMillis: 3000 }))));
   assert.ok(mock.callCount() < 100, `${mock.callCount()} verifications`);
+});
+
+test("KB2005: a wait reports each old payment of one answer", async (context) => {
+  const payments = [0n, 1n].map((sequence) => ({ ...sale, payer: payer.address, sequence, expiresAt: 4e9 }));
+  const ids = await Promise.all(payments.map((payment) => computePaymentId(network.id, payment)));
+  const claims = ids.map((id, index) => ({ payer: payer.address, sequence: `${index}`, amount: "350", expires_at: "2096-10-02T07:06:40Z", payment_id: id, epoch: 7 }));
+  const gateways = await startGateways(context, [({ pathname }) => {
+    if (pathname.endsWith("/receipt")) return buildReceipt(ids.find((id) => pathname.includes(id)), 0);
+    return pathname.includes("/sales/") ? { payments: claims } : { network_id: network.id };
+  }]);
+  assert.deepEqual((await new Client({ network, gateways }).waitForPayments(sale)).map(({ paymentId }) => paymentId), ids);
 });

@@ -50,7 +50,8 @@ interface Item {
 export async function captureFares(call: CertifiedCall, options: DepotOptions, fares: readonly Fare[]): Promise<Capture[]> {
   const depot = new Depot(call, options.key, new CaptureJournal(options.journal, await options.journal.readLines()));
   const items = await depot.mergeFares(fares, options.capturesOpenHolds === true);
-  const dueItems = items.filter(({ capture }) => capture.status === "unknown").values();
+  // The largest go first: one can be the operator's first deposit, for which the small ones wait.
+  const dueItems = items.filter(({ capture }) => capture.status === "unknown").sort((first, second) => Number(second.capture.amount - first.capture.amount)).values();
   await Promise.all(Array.from({ length: MAX_CONCURRENT_CAPTURES }, async () => {
     for (const item of dueItems) await depot.captureVoucher(item).catch((error) => void (item.capture.detail = `${error?.message ?? error}`));
   }));

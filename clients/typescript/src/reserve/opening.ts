@@ -1,5 +1,4 @@
 // One call of ReserveWallet.fundReserve. client/reserve_open.go does the same.
-import type { Account } from "../account.js";
 import { type CertifiedCall, RESERVE_PAYMENT_LIFETIME_SECONDS, TRANSFER_EPOCH_SECONDS, TRANSFER_LIFETIME_SECONDS } from "../certified_call.js";
 import { POLL_INTERVAL_MILLIS } from "../checkpoint.js";
 import { DeclinedError, RefusedError, WalletDeclinedError } from "../errors.js";
@@ -67,7 +66,7 @@ export class ReserveOpening {
     // A checkpoint will soon show that its deadline has passed.
     if (hasOtherSigner && evidence.account.hasCurrentCheckpoint) return waitMillis(POLL_INTERVAL_MILLIS, this.call.signal).then(() => ({}));
     if (!hasOtherSigner && computeDeposit(state, this.amount) > 0n) return this.#sendDeposit();
-    if (!hasOtherSigner && state.deadline < this.deadline) return this.#startLock(evidence.account, state.deadline);
+    if (!hasOtherSigner && state.deadline < this.deadline) return this.#startLock(evidence, state.deadline);
     if (hasOtherSigner || !isCurrent) throw new ReserveError("unproven", "no gateway proves the reserve in a recent checkpoint");
     return undefined;
   }
@@ -75,12 +74,13 @@ export class ReserveOpening {
   async #readEvidence(previous: EndedPayment): Promise<ReserveEvidence> {
     const [{ call, store: { address } }, state, registers] = [this, this.store.getState(), new Map<number, bigint>()];
     const [firstCheckpoint, indexes] = [Math.max(previous.epoch ?? 0, state.checkpoint.number), listRegisters(state, this.#checksUnusedNumbers).values()];
-    let minCheckpoint = firstCheckpoint;
+    let [minCheckpoint, oldestCheckpoint] = [firstCheckpoint, Infinity];
     await Promise.all(Array.from({ length: MAX_CONCURRENT_REGISTER_READS }, async () => {
       for (const index of indexes) {
         const { nextSequence, checkpoint } = await call.readAccount(await computeRegisterAddress(address, index), firstCheckpoint);
         registers.set(index, nextSequence);
         minCheckpoint = Math.max(minCheckpoint, checkpoint?.number ?? 0);
+        oldestCheckpoint = Math.min(oldestCheckpoint, checkpoint?.number ?? Infinity);
       }
     }));
     // After a forgotten deposit, the absence of the account shows that it has not applied.
@@ -92,7 +92,7 @@ export class ReserveOpening {
     const register = await call[isLocked ? "readExistingAccount" : "readAccountOrAbsence"](await computeRegisterAddress(address, DEADLINE_REGISTER), account.checkpoint!.number);
     const deadline = Number(register.nextSequence);
     const isExpired = [deadline, ...state.registers.map(({ expires_at }) => expires_at)].some((expiresAt) => expiresAt <= getCutoffSeconds(account));
-    return { registers, account, deadline, grace: isExpired ? await readCaptureGrace(call, account.checkpoint!.number) : undefined };
+    return { registers, hasOlderRegister: oldestCheckpoint < account.checkpoint!.number, account, deadline, grace: isExpired ? await readCaptureGrace(call, account.checkpoint!.number) : undefined };
   }
 
   /** Precedes each payment. Callers compute the deadline by the device's clock, and nothing shortens a lock. */
@@ -130,11 +130,12 @@ export class ReserveOpening {
   }
 
   /** Records and sends the next lock, unless a concurrent call has changed the state since account was read. */
-  async #startLock(account: Account, ownDeadline: number): Promise<EndedPayment> {
+  async #startLock(evidence: ReserveEvidence, ownDeadline: number): Promise<EndedPayment> {
+    const { account } = evidence;
     const lastEpoch = computeLastEpoch(await this.#readLatestNumber(), RESERVE_PAYMENT_LIFETIME_SECONDS);
     const lock = await this.store.editState((state) => {
       if (state.lock || state.deadline !== ownDeadline || state.checkpoint.number !== account.checkpoint?.number) return undefined;
-      return (state.lock = beginLock(state, this.deadline, lastEpoch, account, getNowSeconds()));
+      return (state.lock = beginLock(state, this.deadline, lastEpoch, evidence, getNowSeconds()));
     });
     return lock ? this.#sendLock(lock, false) : {};
   }

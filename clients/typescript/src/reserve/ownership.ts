@@ -14,6 +14,8 @@ const CLOCK_TOLERANCE_SECONDS = 13;
  */
 export interface ReserveEvidence {
   registers: Map<number, bigint>;
+  /** account can hold a capture that registers lacks. */
+  hasOlderRegister?: boolean;
   account: Account;
   deadline: number;
   /** It is read last, and only if a deadline has passed. */
@@ -30,25 +32,40 @@ export function listRegisters(state: ReserveState, includesUnused: boolean): num
 }
 
 /** Returns the next lock toward deadline. Unless an own lock lasts until that one has ended, it is a short claim. */
-export function beginLock(state: ReserveState, deadline: number, lastEpoch: number, account: Account, nowSeconds: number): PendingLock {
+export function beginLock(state: ReserveState, deadline: number, lastEpoch: number, { account, hasOlderRegister }: ReserveEvidence, nowSeconds: number): PendingLock {
   const latestSeconds = Math.max(nowSeconds, getCutoffSeconds(account));
   const claim = state.deadline < latestSeconds + CHECKPOINT_TIME_MARGIN_SECONDS;
   return {
     deadline: claim ? Math.min(deadline, latestSeconds + CLAIM_LIFETIME_SECONDS) : deadline, last_epoch: lastEpoch, claim,
     reference: createReference(), // The locks of two storages must be different payments.
-    max_sequence: `${account.nextSequence + 1n + BigInt(claim ? 0 : listUncaptured(state).length)}`, balance: `${account.balance}`,
+    max_sequence: `${account.nextSequence + 1n}`, balance: `${account.balance}`, counts_captures: (!claim && !hasOlderRegister) || undefined,
   };
 }
 
 /** Removes the lock, whose outcome evidence reflects, and adopts its deadline unless another storage can own that. Without status, the outcome is forgotten. */
-export function endLock(state: ReserveState, status: "paid" | "refused" | undefined, { account, deadline }: ReserveEvidence): void {
+export function endLock(state: ReserveState, status: "paid" | "refused" | undefined, { registers, account, deadline }: ReserveEvidence): void {
   const lock = state.lock!;
+  const canApply = status !== "refused" && deadline >= lock.deadline;
+  if (canApply) recordCaptures(state, registers);
   delete state.lock;
-  if (status === "refused" || deadline < lock.deadline) return;
+  if (!canApply) return;
   // After a lower balance, one of the payments is no lock, such as a late release.
   const isUncontested = account.nextSequence <= BigInt(lock.max_sequence) + (account.balance < BigInt(lock.balance) ? 1n : 0n);
   const isOwn = lock.claim ? status === "paid" && isUncontested : status === "paid" || isUncontested;
   if (isOwn || getCutoffSeconds(account) < state.deadline) state.deadline = Math.max(state.deadline, lock.deadline);
+}
+
+/** Marks the vouchers that cannot be captured any more. Only one whose number the ledger shows explains a payment of the reserve. */
+function recordCaptures(state: ReserveState, registers: ReserveEvidence["registers"]): void {
+  const { lock } = state;
+  for (const record of listUncaptured(state)) {
+    const register = registers.get(getRegisterIndex(record.number)) ?? 0n;
+    if (isCapturable({ number: record.number, expiresAt: record.expires_at }, register)) continue;
+    record.captured = true;
+    if (!lock?.counts_captures || getRegisterExpiry(register) !== record.expires_at) continue;
+    const balance = BigInt(lock.balance) - BigInt(record.amount);
+    [lock.max_sequence, lock.balance] = [`${BigInt(lock.max_sequence) + 1n}`, `${balance > 0n ? balance : 0n}`];
+  }
 }
 
 /** Updates the balance and the vouchers. It returns true, and stops the signing, if another storage can have unexpired vouchers. */
@@ -60,10 +77,8 @@ export function applyEvidence(state: ReserveState, evidence: ReserveEvidence, no
     state.grace_ends_at = evidence.grace?.endsAt || undefined;
   }
   if (state.deposit && BigInt(state.balance) >= BigInt(state.deposit.target_balance)) delete state.deposit;
+  recordCaptures(state, registers);
   state.vouchers = state.vouchers.filter(({ expires_at }) => !hasPassed(state, expires_at));
-  for (const record of state.vouchers) {
-    if (!isCapturable({ number: record.number, expiresAt: record.expires_at }, registers.get(getRegisterIndex(record.number)) ?? 0n)) record.captured = true;
-  }
   if (state.lock || !(hasForeignLock(state, evidence, nowSeconds) || hasForeignCapture(state, evidence))) return false;
   state.deadline = 0;
   replaceEndorsement(state, undefined);

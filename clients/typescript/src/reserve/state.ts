@@ -37,10 +37,12 @@ export interface PendingLock {
   last_epoch: number;
   /** No earlier lock of this storage excludes others until this one applies. */
   claim?: boolean;
-  /** The highest next sequence of the reserve that this lock and the vouchers of this storage explain. */
+  /** The highest next sequence of the reserve that this lock and the proven captures of this storage's vouchers explain. */
   max_sequence: string;
-  /** It precedes the lock. */
+  /** It precedes the lock, less those captures. */
   balance: string;
+  /** The next sequence before the lock had no capture that the storage did not know. */
+  counts_captures?: boolean | undefined;
 }
 
 export function createState(networkId: string, { owner, operator, voucherKey }: Reserve): ReserveState {

@@ -117,7 +117,7 @@ class PaymentGroup {
         if (answer.kind === "verified")
             call.settleMember(member, member.submission.buildResult(answer));
         else if (answer.kind === "failed" || line.forgotten)
-            call.schedule.separatePayment(member);
+            call.schedule.separatePayment(Object.assign(member, { isTooSmall: line.problem?.code === "deposit_too_small" }));
         else if (line.behind_gap !== true || !call.schedule.recordGap(member))
             return;
         this.#open.delete(member);

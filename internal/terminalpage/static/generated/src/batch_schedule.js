@@ -21,7 +21,8 @@ export class BatchSchedule {
             orderedCounts.set(payer, count + 1);
             ordered.order = index;
             if (payee !== payer)
-                payee.credits.push(ordered);
+                for (const list of [payee.credits, payee.deposits])
+                    list.push(ordered);
         }
     }
     get hasQueued() {
@@ -34,7 +35,7 @@ export class BatchSchedule {
             if (this.#getPayer(next).hasGap)
                 behindGap.push(next);
             else if (!this.#holdIfBlocked(next))
-                group.push(Object.assign(next, { isInGroup: true, knownCreditCount: this.#getPayer(next).settledCreditCount }));
+                group.push(Object.assign(next, { isInGroup: true, knownCreditCount: this.#getPayer(next).settledCreditCount, knownDepositCount: this.#getPayee(next).settledCreditCount }));
         }
         return { group, behindGap };
     }
@@ -42,7 +43,7 @@ export class BatchSchedule {
         left.isInGroup = false;
         if (this.#holdIfBlocked(left))
             return;
-        left.isAlone = !this.#awaitsCredit(left);
+        left.isAlone = !this.#findAwaited(left);
         if (left.isAlone)
             return;
         const payer = this.#getPayer(left);
@@ -67,14 +68,15 @@ export class BatchSchedule {
             payer.hasGap = hasGap;
             this.#releaseHeld(payer);
         }
-        const payee = this.#getAccount(settled.signed.payee);
+        const payee = this.#getPayee(settled);
         payee.settledCreditCount++;
         this.#releaseIfFunded(payee);
     }
     breakCycles() {
         for (const account of this.#waiting) {
-            if (!account.blocker.isAlone && account.blocker.knownCreditCount < account.settledCreditCount)
+            if (!account.blocker.isAlone && this.#canSucceed(account.blocker))
                 this.#releaseHeld(account);
+            this.#releaseIfFunded(account);
         }
         if (this.hasQueued)
             return;
@@ -82,7 +84,7 @@ export class BatchSchedule {
         for (const first of this.#waiting) {
             const path = [];
             let account = first;
-            for (; this.#waiting.has(account) && !visited.has(account) && findUnsettled(account.credits); account = this.#getPayer(findUnsettled(account.credits))) {
+            for (; this.#waiting.has(account) && !visited.has(account) && this.#findAwaited(account.blocker); account = this.#getPayer(this.#findAwaited(account.blocker))) {
                 visited.add(account);
                 path.push(account);
             }
@@ -97,7 +99,7 @@ export class BatchSchedule {
     #awaitsSubmission(first) {
         const reached = new Set([first]);
         for (const { blocker, credits } of reached) {
-            const unsettled = credits.filter(({ isSettled }) => !isSettled);
+            const unsettled = credits.concat(blocker?.isTooSmall ? this.#getPayee(blocker).deposits : []).filter(({ isSettled }) => !isSettled);
             if (!blocker || blocker.isAlone || unsettled.some(({ isAlone }) => isAlone))
                 return true;
             for (const credit of unsettled)
@@ -108,7 +110,7 @@ export class BatchSchedule {
     #getAccount(address) {
         const key = address.toLowerCase();
         if (!this.#accounts.has(key))
-            this.#accounts.set(key, { debits: [], credits: [], settledCreditCount: 0, held: [] });
+            this.#accounts.set(key, { debits: [], credits: [], settledCreditCount: 0, deposits: [], held: [] });
         return this.#accounts.get(key);
     }
     #getPayer(debit) {
@@ -122,13 +124,21 @@ export class BatchSchedule {
         held.push(debit);
         return true;
     }
-    #awaitsCredit(debit) {
-        const credit = findUnsettled(this.#getPayer(debit).credits);
-        return credit !== undefined && (credit.order < debit.order || !debit.isOrderStrict);
+    #getPayee(debit) {
+        return this.#getAccount(debit.signed.payee);
+    }
+    #findAwaited(debit) {
+        const { deposits } = this.#getPayee(debit);
+        while (deposits.at(-1)?.isSettled || deposits.at(-1)?.isTooSmall)
+            deposits.pop();
+        return [findUnsettled(this.#getPayer(debit).credits), debit.isTooSmall ? deposits.at(-1) : undefined].find((credit) => credit && (credit.order < debit.order || !debit.isOrderStrict));
+    }
+    #canSucceed(debit) {
+        return debit.knownCreditCount < this.#getPayer(debit).settledCreditCount || (debit.isTooSmall === true && debit.knownDepositCount < this.#getPayee(debit).settledCreditCount);
     }
     #releaseIfFunded(account) {
         const { blocker } = account;
-        if (blocker && !blocker.isAlone && !this.#awaitsCredit(blocker))
+        if (blocker && !blocker.isAlone && !this.#findAwaited(blocker))
             this.#releaseHeld(account);
     }
     #releaseHeld(account) {

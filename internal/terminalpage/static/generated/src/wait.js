@@ -124,11 +124,12 @@ export class SaleWait {
         });
     }
     async #verifyPayments(reported, signal) {
+        const needsReceipts = reported.every(({ attestations }) => !attestations.text);
         try {
             for (const { attestations, ...claim } of reported) {
                 if (this.#knownIds.has(claim.paymentId))
                     continue;
-                const claimSignal = this.#hasResult() ? AbortSignal.abort() : signal;
+                const claimSignal = this.#hasResult() && !needsReceipts ? AbortSignal.abort() : signal;
                 await runWithTimeout(SLICE_TIMEOUT_MILLIS, claimSignal, (requestSignal) => this.#verifier.verifyPacedClaim(claim, attestations, requestSignal));
                 const { result, failure } = await decideSale(this.context, this.#reader.sale, this.options.start, claim.payment, claim, claimSignal);
                 if (!signal.aborted)

@@ -17,7 +17,7 @@ const MAX_CLOCK_OFFSET_MILLIS = 3000;
 export async function captureFares(call, options, fares) {
     const depot = new Depot(call, options.key, new CaptureJournal(options.journal, await options.journal.readLines()));
     const items = await depot.mergeFares(fares, options.capturesOpenHolds === true);
-    const dueItems = items.filter(({ capture }) => capture.status === "unknown").values();
+    const dueItems = items.filter(({ capture }) => capture.status === "unknown").sort((first, second) => Number(second.capture.amount - first.capture.amount)).values();
     await Promise.all(Array.from({ length: MAX_CONCURRENT_CAPTURES }, async () => {
         for (const item of dueItems)
             await depot.captureVoucher(item).catch((error) => void (item.capture.detail = `${error?.message ?? error}`));

@@ -51,7 +51,7 @@ export class ReserveOpening {
         if (!hasOtherSigner && computeDeposit(state, this.amount) > 0n)
             return this.#sendDeposit();
         if (!hasOtherSigner && state.deadline < this.deadline)
-            return this.#startLock(evidence.account, state.deadline);
+            return this.#startLock(evidence, state.deadline);
         if (hasOtherSigner || !isCurrent)
             throw new ReserveError("unproven", "no gateway proves the reserve in a recent checkpoint");
         return undefined;
@@ -59,12 +59,13 @@ export class ReserveOpening {
     async #readEvidence(previous) {
         const [{ call, store: { address } }, state, registers] = [this, this.store.getState(), new Map()];
         const [firstCheckpoint, indexes] = [Math.max(previous.epoch ?? 0, state.checkpoint.number), listRegisters(state, this.#checksUnusedNumbers).values()];
-        let minCheckpoint = firstCheckpoint;
+        let [minCheckpoint, oldestCheckpoint] = [firstCheckpoint, Infinity];
         await Promise.all(Array.from({ length: MAX_CONCURRENT_REGISTER_READS }, async () => {
             for (const index of indexes) {
                 const { nextSequence, checkpoint } = await call.readAccount(await computeRegisterAddress(address, index), firstCheckpoint);
                 registers.set(index, nextSequence);
                 minCheckpoint = Math.max(minCheckpoint, checkpoint?.number ?? 0);
+                oldestCheckpoint = Math.min(oldestCheckpoint, checkpoint?.number ?? Infinity);
             }
         }));
         const accountRead = state.checkpoint.number > 0 || previous.status === "paid" ? "readExistingAccount" : previous.epoch ? "readAccountOrAbsence" : "readAccount";
@@ -75,7 +76,7 @@ export class ReserveOpening {
         const register = await call[isLocked ? "readExistingAccount" : "readAccountOrAbsence"](await computeRegisterAddress(address, DEADLINE_REGISTER), account.checkpoint.number);
         const deadline = Number(register.nextSequence);
         const isExpired = [deadline, ...state.registers.map(({ expires_at }) => expires_at)].some((expiresAt) => expiresAt <= getCutoffSeconds(account));
-        return { registers, account, deadline, grace: isExpired ? await readCaptureGrace(call, account.checkpoint.number) : undefined };
+        return { registers, hasOlderRegister: oldestCheckpoint < account.checkpoint.number, account, deadline, grace: isExpired ? await readCaptureGrace(call, account.checkpoint.number) : undefined };
     }
     async #readLatestNumber() {
         const { checkpoint, timeMillis } = await this.call.readLatestHeader();
@@ -114,12 +115,13 @@ export class ReserveOpening {
             return {};
         }
     }
-    async #startLock(account, ownDeadline) {
+    async #startLock(evidence, ownDeadline) {
+        const { account } = evidence;
         const lastEpoch = computeLastEpoch(await this.#readLatestNumber(), RESERVE_PAYMENT_LIFETIME_SECONDS);
         const lock = await this.store.editState((state) => {
             if (state.lock || state.deadline !== ownDeadline || state.checkpoint.number !== account.checkpoint?.number)
                 return undefined;
-            return (state.lock = beginLock(state, this.deadline, lastEpoch, account, getNowSeconds()));
+            return (state.lock = beginLock(state, this.deadline, lastEpoch, evidence, getNowSeconds()));
         });
         return lock ? this.#sendLock(lock, false) : {};
     }

@@ -9,24 +9,40 @@ export function listRegisters(state, includesUnused) {
         .flatMap(({ expires_at, used_count }, index) => (index < VOUCHER_REGISTER_COUNT && (used_count < VOUCHERS_PER_REGISTER || hasPassed(state, expires_at)) ? [index] : []));
     return [...new Set([...listUncaptured(state).map(({ number }) => getRegisterIndex(number)), ...(includesUnused ? unusedIndexes : [])])];
 }
-export function beginLock(state, deadline, lastEpoch, account, nowSeconds) {
+export function beginLock(state, deadline, lastEpoch, { account, hasOlderRegister }, nowSeconds) {
     const latestSeconds = Math.max(nowSeconds, getCutoffSeconds(account));
     const claim = state.deadline < latestSeconds + CHECKPOINT_TIME_MARGIN_SECONDS;
     return {
         deadline: claim ? Math.min(deadline, latestSeconds + CLAIM_LIFETIME_SECONDS) : deadline, last_epoch: lastEpoch, claim,
         reference: createReference(),
-        max_sequence: `${account.nextSequence + 1n + BigInt(claim ? 0 : listUncaptured(state).length)}`, balance: `${account.balance}`,
+        max_sequence: `${account.nextSequence + 1n}`, balance: `${account.balance}`, counts_captures: (!claim && !hasOlderRegister) || undefined,
     };
 }
-export function endLock(state, status, { account, deadline }) {
+export function endLock(state, status, { registers, account, deadline }) {
     const lock = state.lock;
+    const canApply = status !== "refused" && deadline >= lock.deadline;
+    if (canApply)
+        recordCaptures(state, registers);
     delete state.lock;
-    if (status === "refused" || deadline < lock.deadline)
+    if (!canApply)
         return;
     const isUncontested = account.nextSequence <= BigInt(lock.max_sequence) + (account.balance < BigInt(lock.balance) ? 1n : 0n);
     const isOwn = lock.claim ? status === "paid" && isUncontested : status === "paid" || isUncontested;
     if (isOwn || getCutoffSeconds(account) < state.deadline)
         state.deadline = Math.max(state.deadline, lock.deadline);
+}
+function recordCaptures(state, registers) {
+    const { lock } = state;
+    for (const record of listUncaptured(state)) {
+        const register = registers.get(getRegisterIndex(record.number)) ?? 0n;
+        if (isCapturable({ number: record.number, expiresAt: record.expires_at }, register))
+            continue;
+        record.captured = true;
+        if (!lock?.counts_captures || getRegisterExpiry(register) !== record.expires_at)
+            continue;
+        const balance = BigInt(lock.balance) - BigInt(record.amount);
+        [lock.max_sequence, lock.balance] = [`${BigInt(lock.max_sequence) + 1n}`, `${balance > 0n ? balance : 0n}`];
+    }
 }
 export function applyEvidence(state, evidence, nowSeconds) {
     const { registers, account: { checkpoint, balance } } = evidence;
@@ -38,11 +54,8 @@ export function applyEvidence(state, evidence, nowSeconds) {
     }
     if (state.deposit && BigInt(state.balance) >= BigInt(state.deposit.target_balance))
         delete state.deposit;
+    recordCaptures(state, registers);
     state.vouchers = state.vouchers.filter(({ expires_at }) => !hasPassed(state, expires_at));
-    for (const record of state.vouchers) {
-        if (!isCapturable({ number: record.number, expiresAt: record.expires_at }, registers.get(getRegisterIndex(record.number)) ?? 0n))
-            record.captured = true;
-    }
     if (state.lock || !(hasForeignLock(state, evidence, nowSeconds) || hasForeignCapture(state, evidence)))
         return false;
     state.deadline = 0;

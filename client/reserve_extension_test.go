@@ -1,0 +1,57 @@
+package client
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/payment"
+)
+
+// KB2004. Neither an uncaptured voucher nor a captured one may explain a payment of the other file.
+func TestVouchersExplainOnlyTheirCapturesAfterAForgottenExtension(t *testing.T) {
+	for _, isCaptured := range []bool{false, true} {
+		for _, isApplied := range []bool{false, true} {
+			runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+				deadline := time.Now().Add(testTerm)
+				f.requireReserve("old", 2000, 5*time.Minute)
+				fare := f.takeFare("old", 300)
+				_, err := f.openReserve("old", 1700, deadline, f.losePayments(payment.KindLock, isApplied))
+				require.Error(t, err)
+				if isCaptured {
+					require.Equal(t, "captured 300", f.captureFares("journal", []Fare{fare}))
+				}
+				if f.exceedRetention(); isApplied {
+					require.Equal(t, deadline.Unix(), requireValue(f.openReserve("old", 1700, deadline)).Deadline.Unix())
+					return
+				}
+				requireValue(f.openReserve("new", 1700, deadline))
+				_, err = f.openReserve("old", 1700, deadline)
+				require.ErrorIs(t, err, ErrReserveLocked, "isCaptured is %t", isCaptured)
+			})
+		}
+	}
+}
+
+// KB2007
+func TestSmallFaresDoNotDelayTheOneThatCreatesTheOperator(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.requireReserve("reserve", 5000, testTerm)
+		var fares []Fare
+		for range maxConcurrentCaptures + 2 {
+			fares = append(fares, f.takeFare("reserve", 10))
+		}
+		const minFirstDeposit = 200
+		gateway := f.interceptPayments(payment.KindCapture, func(signed payment.Signed, writer http.ResponseWriter, request *http.Request) {
+			if f.readRevenue() == 0 && signed.Amount < minFirstDeposit {
+				writeJSON(writer, http.StatusUnprocessableEntity, payment.Problem{Code: "deposit_too_small"})
+			} else {
+				f.serveGateway(writer, request)
+			}
+		})
+		f.runDepot("journal", 10*time.Minute, append(fares, f.takeFare("reserve", minFirstDeposit)), gateway)
+		require.EqualValues(t, 10*len(fares)+minFirstDeposit, f.readRevenue())
+	})
+}
