@@ -31,7 +31,7 @@ The costs: each record locks the deposit for ever, and the old key can spend for
 
 ## A payment of the old key
 
-Gateways decline it, and also the shop's void of it, so it has no verified refusal before its expiry or its last epoch (KB1101). It can never become final, so only the answer is late. Two fixes were rejected by argument:
+Gateways decline it, and also the shop's void of it, so it has no verified refusal before its expiry or its last epoch (KB1101). Only the new key can still make it final, so the answer is late and not wrong. Two fixes were rejected by argument:
 
 | Option | Why not |
 |---|---|

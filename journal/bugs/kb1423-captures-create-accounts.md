@@ -4,6 +4,6 @@
 
 **Cause.** Each 32 voucher numbers have a register, which is a permanent account, and no deposit pays for it.
 
-**Left to try.** No fix was built. It shares a ledger rule with [KB740](../state-growth.md#open): each new account must cost something that its creator cannot recover, such as an unspendable minimum balance. That changes what users can spend.
+**Attempt, not kept.** A reserve had to keep a minimum balance for each register. The test passed, but released wallets then sign fares that cannot be captured. [KB740](kb740-deposit-passed-on.md) has the results.
 
 **Test.** `TestCapturesCreateNoAccountWithoutADeposit` is expected to fail. So is `TestOneDepositCreatesOneAccount`, for KB740.
