@@ -46,7 +46,7 @@ The scenario `handover-large` passed on quiet cores. On a saturated machine it h
 
 ## Open
 
-- **KB1060.** From B-5 until the new keys vote, nothing can make those seats part of a quorum. After B, a vouch for the new key does. `TestQuorumThatNeedsTheSeatOfAHandoverReachesItsBoundary` is expected to fail.
+- **KB1060.** From B-5 until the new keys voted, nothing could make those seats part of a quorum. Wire version 10 [closes most of that gap](bugs/kb1060-quorum-needs-a-handover.md).
 - **KB1061.** A terminal fetches each change during its next sale, and repeats its request with a new order. Batch certificates pause for two epochs, because their seeds name the old configuration.
   Terminals could accept a seed whose header has their latest configuration as the pending one. That changes R23 in both SDKs, and was not tried.
   With 512 processes at 15,000 checkouts/s, the attestations of those epochs saturated the validators: most payments of 2 to 3 s took over 1 s, in all lanes, and the worst window's p99 was 2.3 s.

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
 )
 
 // R20. A *handover* replaces the keys of a few seats while the votes go on. Every other change is a *drain*.
@@ -9,7 +10,7 @@ import (
 const (
 	// MaxReplierLag is the most checkpoints that a validator with partial samples can be behind if its replies are to count.
 	MaxReplierLag = 4
-	// RetirementLeadEpochs before the boundary of its handover, an old key stops. So its replies no longer count once that boundary is certified.
+	// RetirementLeadEpochs before the boundary of its handover, an old key stops answering. So its replies no longer count once that boundary is certified.
 	RetirementLeadEpochs = MaxReplierLag + 1
 )
 
@@ -22,6 +23,9 @@ func (c *Configuration) GetMaxHandoverCount() int {
 	spareReportCount := parameters.CountHonest() - (parameters.EligibleLocks + parameters.ExcludeReports - 1)
 	return max(0, min((parameters.ValidatorCount+99)/100, spareReportCount))
 }
+
+// HasGaplessHandovers reports whether an old key votes up to its boundary, and a new key can vote right after it.
+func (c *Configuration) HasGaplessHandovers() bool { return c.ProtocolVersion >= wire.Version10 }
 
 // ListHandedOver returns the indexes whose keys the successor next replaces, in ascending order. It returns nil unless next is a handover.
 func (c *Configuration) ListHandedOver(next *Configuration) []protocol.ValidatorIndex {
@@ -61,4 +65,14 @@ func (h *History) GetSeriesEnd(number uint64) uint64 {
 		number++
 	}
 	return number
+}
+
+// FindHandoverNumber returns the boundary of the last handover that has replaced the key at index in members, or 0 if its series has none.
+func (h *History) FindHandoverNumber(members *Configuration, index protocol.ValidatorIndex) uint64 {
+	for number := members.Number; number > h.GetSeriesStart(members.Number); number-- {
+		if h.GetChange(number - 1).Configuration.Validators[index].PeerID != members.Validators[index].PeerID {
+			return h.GetChange(number).Configuration.FirstEpoch - 1
+		}
+	}
+	return 0
 }

@@ -49,3 +49,12 @@ func WithholdApproval(message []byte) []byte {
 	}
 	return encodeApproval(epoch, Approval{IsRequired: true})
 }
+
+// WaiveApproval returns the answer of a validator whose state ends with lastKnownEpoch, or nil unless message requests an approval for a later epoch.
+func WaiveApproval(message []byte, lastKnownEpoch uint64) []byte {
+	epoch, isValid := decodeApprovalRequest(message)
+	if !isValid || epoch <= lastKnownEpoch {
+		return nil
+	}
+	return encodeApproval(epoch, Approval{})
+}

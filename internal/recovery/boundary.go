@@ -20,11 +20,27 @@ func (m *Machine) openBoundaryTest() {
 	}
 }
 
-// markSuccessorStale treats the first start of a new key as that of an erased disk, because it lacks the acks of the seat's old key.
-func (m *Machine) markSuccessorStale() {
-	if m.config.HasPredecessor && len(m.config.Reservations) == 0 && m.phase == PhaseTesting {
+// initializeSuccessor makes the first start of a new key claim the acks of the seat's old key, which it lacks.
+// A confirmed candidate lacks no vote, so it does that at once. Any other start is treated as that of an erased disk.
+// The reservations file can be from an earlier admission of the key.
+func (m *Machine) initializeSuccessor(hasSavedState bool) {
+	state, claimNumber := &m.reservations, m.config.HandoverNumber+successorRecoveryLag
+	hasClaimed := hasSavedState && max(state.recoveredNumber, state.saved.uncertainEpoch) >= claimNumber
+	switch {
+	case m.config.HandoverNumber == 0 || hasClaimed || m.phase != PhaseTesting:
+	case m.config.IsConfirmedCandidate && m.config.Members.HasGaplessHandovers() && !hasSavedState:
+		state.recoveredNumber, state.saved = claimNumber, savedState{recoveredNumber: claimNumber}
+		state.saved.requestUrgentWrite()
+		m.config.IsKnownCurrent = true
+	default:
 		m.becomeMarkingStale()
 	}
+}
+
+// isBeyondRetirement reports whether this is an old key, and its successor would not claim an ack of logged.
+func (m *Machine) isBeyondRetirement(logged *EpochReservation) bool {
+	boundary := m.env.GetRetirementNumber()
+	return boundary != 0 && logged.LastEpoch > m.getFenceEpoch(boundary+successorRecoveryLag)
 }
 
 // isLagging reports whether a validator that has applied checkpoint number can be an old key whose successor votes.

@@ -50,6 +50,8 @@ type fixture struct {
 	actions    protocol.Actions
 	isFaulty   map[protocol.ValidatorIndex]bool
 	fatalError error
+	// retirementNumber is the result of Env.GetRetirementNumber.
+	retirementNumber uint64
 }
 
 func newFixture(t *testing.T, validatorCount int, config Config) *fixture {
@@ -71,6 +73,7 @@ func (f *fixture) startMachine(config Config) {
 	var err error
 	f.Machine, err = New(f.now, config, Env{
 		GetArchivedNumber:     func() uint64 { return 0 },
+		GetRetirementNumber:   func() uint64 { return f.retirementNumber },
 		GetTime:               func() time.Time { return f.now },
 		GetHeader:             func() *ledger.Header { return &f.header },
 		GetHighestCertificate: func() HighestCertificate { return f.highest },

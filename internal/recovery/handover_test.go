@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -107,7 +108,7 @@ func TestTableOfAnOldKeyEndsWithItsHandover(t *testing.T) {
 }
 
 func TestNewKeyIsStaleUntilItHasSavedAReservation(t *testing.T) {
-	f := newLongFixture(t, Config{HasPredecessor: true})
+	f := newLongFixture(t, Config{HandoverNumber: handoverTestNumber})
 	f.runFor(100 * time.Millisecond)
 	require.True(t, f.store.isStale)
 	f.sendReplies(1, 5, buildVotingReply(0))
@@ -115,7 +116,7 @@ func TestNewKeyIsStaleUntilItHasSavedAReservation(t *testing.T) {
 	f.applyCheckpoint(handoverTestNumber + BindingEpochCount)
 	f.runFor(time.Second)
 
-	f.startMachine(Config{HasPredecessor: true})
+	f.startMachine(Config{HandoverNumber: handoverTestNumber, RecoveredNumber: f.header.Number})
 	reply := buildVotingReply(0)
 	reply.Logged = EpochReservation{LastEpoch: 2 * handoverTestNumber} // The old key has signed it.
 	f.sendReplies(1, 5, reply)
@@ -157,7 +158,7 @@ func TestShortReservationFromBeyondAnUnknownHandoverNeedsNewAcks(t *testing.T) {
 }
 
 func TestNewKeyWithoutTablesIsStaleOnlyAtItsFirstStart(t *testing.T) {
-	f := newSampledFixture(t, Config{HasPredecessor: true})
+	f := newSampledFixture(t, Config{HandoverNumber: handoverTestNumber})
 	f.runFor(100 * time.Millisecond)
 	require.True(t, f.store.isStale)
 	f.sendReplies(1, f.parameters.Quorum, buildVotingReply(0))
@@ -165,7 +166,59 @@ func TestNewKeyWithoutTablesIsStaleOnlyAtItsFirstStart(t *testing.T) {
 	f.applyCheckpoint(handoverTestNumber + BindingEpochCount)
 	f.runFor(time.Second)
 
-	f.startMachine(Config{HasPredecessor: true})
+	f.startMachine(Config{HandoverNumber: handoverTestNumber, RecoveredNumber: f.header.Number})
 	f.runFor(100 * time.Millisecond)
 	require.False(t, f.store.isStale)
+}
+
+// KB1920: the key has had a seat earlier in the series, and returns with that data directory.
+func TestNewKeyWithTheFileOfAnEarlierAdmissionIsStale(t *testing.T) {
+	f := newLongFixture(t, Config{})
+	f.sendReplies(1, 5, buildVotingReply(0))
+	f.runFor(time.Second)
+	require.NotEmpty(t, f.store.reservations)
+	f.applyCheckpoint(handoverTestNumber + 30)
+	f.startMachine(Config{HandoverNumber: f.header.Number})
+	f.runFor(100 * time.Millisecond)
+	require.True(t, f.store.isStale)
+}
+
+// KB1060
+func TestConfirmedCandidateClaimsTheAcksOfItsOldKey(t *testing.T) {
+	for _, newTestFixture := range []func(*testing.T, Config) *fixture{newLongFixture, newSampledFixture} {
+		f := newTestFixture(t, Config{})
+		f.members.ProtocolVersion = wire.Version10
+		expectedEpoch := f.getFenceEpoch(handoverTestNumber + 2)
+		for _, isConfirmedCandidate := range []bool{true, false} {
+			f.startMachine(Config{HandoverNumber: handoverTestNumber, IsConfirmedCandidate: isConfirmedCandidate})
+			require.GreaterOrEqual(t, f.BuildProgress(1, 0).Bound.LastEpoch, expectedEpoch)
+			f.sendReplies(1, f.parameters.Quorum, buildVotingReply(0))
+			f.runFor(time.Second)
+			require.True(t, f.hasPassed())
+		}
+	}
+}
+
+func TestConfirmedCandidateIsStaleBeforeVersion10(t *testing.T) {
+	f := newLongFixture(t, Config{HandoverNumber: handoverTestNumber, IsConfirmedCandidate: true})
+	f.runFor(100 * time.Millisecond)
+	require.True(t, f.store.isStale)
+}
+
+func TestOldKeyAcksOnlyWhatItsSuccessorClaims(t *testing.T) {
+	for _, newTestFixture := range []func(*testing.T, Config) *fixture{newLongFixture, newSampledFixture} {
+		for boundary, isAcked := range map[uint64]bool{handoverTestNumber + 1: true, handoverTestNumber: false} {
+			f := newTestFixture(t, Config{IsVouched: true})
+			f.retirementNumber, f.highest.Number = boundary, handoverTestNumber+1
+			for range 2 { // With long reservations, the first ack follows a write, and the second does not.
+				f.runFor(time.Second)
+				f.actions.SyncedMessages = nil
+				f.HandleMessage(f.now, 1, f.reservations.logged[0].EncodeRequest())
+				f.runFor(time.Second)
+				require.Equal(t, isAcked, slices.ContainsFunc(f.actions.SyncedMessages, func(message protocol.Message) bool {
+					return wire.Kind(message.Payload[0]) == wire.KindReservationAck
+				}))
+			}
+		}
+	}
 }

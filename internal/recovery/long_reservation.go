@@ -120,7 +120,7 @@ func (m *Machine) takeLongAcks() []protocol.Message {
 	state := &m.reservations.long
 	acks := make([]protocol.Message, 0, len(state.unacked))
 	for index, peer := range state.unacked {
-		if acked := &m.reservations.logged[peer]; !m.isBehindLostFence(acked) {
+		if acked := &m.reservations.logged[peer]; !m.isBehindLostFence(acked) && !m.isBeyondRetirement(acked) {
 			acks = append(acks, protocol.Message{To: state.unacked[index : index+1], Payload: acked.EncodeAck()})
 		}
 		state.isUnacked[peer] = false
@@ -178,7 +178,7 @@ func (m *Machine) handleLongReservation(from protocol.ValidatorIndex, received E
 		*logged, file.isDirty = received, true
 	}
 	switch {
-	case m.isBehindLostFence(logged):
+	case m.isBehindLostFence(logged) || m.isBeyondRetirement(logged):
 	case !file.isWritePending() && m.canAck():
 		m.config.Actions.SendAfterSync(logged.EncodeAck(), from)
 	case !state.isUnacked[from]:

@@ -43,9 +43,11 @@ type Config struct {
 
 	// IsContinuing means that this process had all its live votes when it applied the boundary before Members.
 	IsContinuing bool
-	// HasPredecessor means that a handover since Members has given this key its seat (R20).
-	HasPredecessor bool
-	IsStale        bool
+	// HandoverNumber is the boundary of the handover since Members that has given this key its seat, or 0 (R20).
+	HandoverNumber uint64
+	// IsConfirmedCandidate means that a quorum has shown this process that the seat had not begun at its start, and that it has had no Machine since.
+	IsConfirmedCandidate bool
+	IsStale              bool
 	// IsVouched means that the operator has declared the disk current.
 	IsVouched bool
 	// IsKnownCurrent means that a start has had Permissions.IsKnownCurrent on this disk, and that the host can exclude a rollback
@@ -83,9 +85,11 @@ type Env struct {
 	GetEpochInterval      func() time.Duration
 	// GetArchivedNumber returns the newest checkpoint of this validator's archive, or 0 without an archive.
 	GetArchivedNumber func() uint64
-	IsFaulty          func(protocol.ValidatorIndex) bool
-	MarkFaulty        func(protocol.ValidatorIndex)
-	ReportFatalError  func(error)
+	// GetRetirementNumber returns the boundary of the pending handover if that replaces this key, and otherwise 0.
+	GetRetirementNumber func() uint64
+	IsFaulty            func(protocol.ValidatorIndex) bool
+	MarkFaulty          func(protocol.ValidatorIndex)
+	ReportFatalError    func(error)
 	// ApplyNextBundle retries a checkpoint that waits for Permissions.CanStore or Machine.IsReserved.
 	ApplyNextBundle func()
 	// EnableVoting is called once, when Permissions.CanVote becomes true.
@@ -182,7 +186,7 @@ func New(now time.Time, config Config, env Env) (*Machine, error) {
 		m.firstOwnEpoch = protocol.FirstBatchEpoch
 	}
 	m.initializeLostVotes()
-	m.markSuccessorStale()
+	hasSavedState := len(config.Reservations) > 0
 	restoreReservations := m.restoreSavedState
 	if config.Members.UsesLongReservations {
 		restoreReservations = m.initializeLongReservations
@@ -190,6 +194,7 @@ func New(now time.Time, config Config, env Env) (*Machine, error) {
 	if err := restoreReservations(); err != nil {
 		return nil, err
 	}
+	m.initializeSuccessor(hasSavedState)
 	if config.IsContinuing {
 		m.continueVoting()
 	}

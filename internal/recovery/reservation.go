@@ -148,7 +148,7 @@ func (m *Machine) provesRollback(from protocol.ValidatorIndex, shown EpochReserv
 	isSigned := m.config.Keyring.Verify(signed)
 	switch {
 	case isSigned:
-	case m.config.HasPredecessor: // R20: the seat's old key can have signed it.
+	case m.config.HandoverNumber != 0: // R20: the seat's old key can have signed it.
 		m.reservations.hasShownUnsigned[from] = true
 	default:
 		m.env.MarkFaulty(from)
@@ -256,7 +256,7 @@ func (m *Machine) handleReservation(from protocol.ValidatorIndex, message []byte
 	if received.LastEpoch > state.logged[from].LastEpoch && received.LastEpoch <= m.getOwnReservedEpoch()+1 && !m.isFenced(&received) {
 		m.logReservation(from, received)
 	}
-	if m.canAck() || m.isCosigning() {
+	if (m.canAck() || m.isCosigning()) && !m.isBeyondRetirement(&state.logged[from]) {
 		m.config.Actions.SendAfterSync(state.logged[from].EncodeAck(), from)
 	}
 }

@@ -118,7 +118,7 @@ func (m *Machine) selectReplyBound(requester protocol.ValidatorIndex, nonce uint
 func (m *Machine) recordRecovery(now time.Time) {
 	state := &m.reservations
 	state.recoveredNumber, state.fenceNumber, state.tables = m.getAppliedNumber(), m.getAppliedNumber(), nil
-	if m.config.HasPredecessor { // R20: without the file, the next start would count as the first one of this key.
+	if m.config.HandoverNumber != 0 { // R20: without the file, the next start would count as the first one of this key.
 		state.saved.requestUrgentWrite()
 	}
 	m.collectTables(now)

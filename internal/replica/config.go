@@ -79,6 +79,8 @@ type Config struct {
 	SelectOperations func() [][]byte
 	OnOperations     func([][]byte)
 	IsContinuing     bool
+	// isConfirmedCandidate is recovery.Config.IsConfirmedCandidate.
+	isConfirmedCandidate bool
 	// getKeyring is SupervisorConfig.GetKeyring, or nil without a Supervisor.
 	getKeyring func(*membership.Configuration) protocol.Keyring
 	// listNonMembers is catchup.Env.ListNonMembers, or nil without a Supervisor.

@@ -28,7 +28,9 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 			r.networkClock.RecordPeerClock(now, from, ack.RequestedAt, ack.UnixMillis)
 		}
 	case wire.KindReadPoll:
-		r.reads.HandlePollRequest(now, from, message)
+		if !r.isRetiring() {
+			r.reads.HandlePollRequest(now, from, message)
+		}
 	case wire.KindReadPollReply:
 		r.reads.HandlePollReply(from, message)
 	case wire.KindEchoRequest:

@@ -34,7 +34,7 @@ func (r *Replica) newFastPath(now time.Time, activity *payerchain.Activity) *fas
 			}
 		},
 		GetHeader:           r.getHeader,
-		GetDrainNumber:      r.getDrainNumber,
+		GetDrainNumber:      func() uint64 { return max(r.drainNumber, r.retirementNumber) },
 		GetPermissions:      r.recovery.GetPermissions,
 		IsFaulty:            r.isFaulty,
 		MarkFaulty:          r.markFaulty,

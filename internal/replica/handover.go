@@ -47,9 +47,9 @@ func (s *Supervisor) Submit(now time.Time, submission gateway.Submission) {
 	s.member.Submit(now, submission)
 }
 
-// isDraining reports whether the Replica's configuration seals no further batch.
+// isDraining reports whether the Replica's configuration seals no further batch, or its key is retiring.
 func (s *Supervisor) isDraining() bool {
-	return s.member != nil && (s.member.replica.ending != nil || s.member.replica.fastPath.IsDraining(s.now))
+	return s.member != nil && (s.member.replica.ending != nil || s.member.replica.isRetiring() || s.member.replica.fastPath.IsDraining(s.now))
 }
 
 // expectsReadiness reports whether this validator is about to answer terminals in the next configuration.

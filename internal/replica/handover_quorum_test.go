@@ -1,33 +1,112 @@
 package replica
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/recovery"
+	"voltra.dev/voltra/internal/wire"
 )
 
-// requireBoundaryWithSpareSeats stops all seats but a quorum and spareCount more. Both keys of the handover keep running.
-func requireBoundaryWithSpareSeats(t *testing.T, spareCount int) {
-	runWithHandoverNetworks(t, func(*supervisedNetwork) {}, func(t *testing.T, n *supervisedNetwork) {
-		for index := n.genesis.Parameters.Quorum + spareCount; index < handoverSeatCount; index++ {
-			n.hosts[index].Supervisor = nil
-		}
-		n.runUntilCheckpoint(n.boundary - membership.RetirementLeadEpochs)
-		deadline := n.now.Add(resumptionTimeout)
-		n.runUntil("the boundary or the deadline", func() bool { return n.hosts[0].GetStatus().Checkpoint >= n.boundary || n.now.After(deadline) })
-		require.GreaterOrEqual(t, n.hosts[0].GetStatus().Checkpoint, n.boundary, "checkpoint 30 s after the old key has stopped")
-	})
+const handoverHaltFailure = "checkpoint 30 s after the old key has stopped answering"
+
+// keepQuorumUntilRetirement stops all seats but a quorum and spareCount more, and runs until the old key stops answering. Both keys keep running.
+func (n *supervisedNetwork) keepQuorumUntilRetirement(spareCount int) {
+	for index := n.genesis.Parameters.Quorum + spareCount; index < handoverSeatCount; index++ {
+		n.hosts[index].Supervisor = nil
+	}
+	n.runUntilCheckpoint(n.boundary - membership.RetirementLeadEpochs)
+}
+
+func (n *supervisedNetwork) requireCheckpointInTime(number uint64) {
+	deadline := n.now.Add(resumptionTimeout)
+	n.runUntil("the checkpoint or the deadline", func() bool { return n.hosts[0].GetStatus().Checkpoint >= number || n.now.After(deadline) })
+	require.GreaterOrEqual(n.t, n.hosts[0].GetStatus().Checkpoint, number, handoverHaltFailure)
 }
 
 func TestQuorumOfOtherSeatsReachesTheBoundaryOfAHandover(t *testing.T) {
-	requireBoundaryWithSpareSeats(t, 1)
+	runWithHandoverNetworks(t, func(*supervisedNetwork) {}, func(_ *testing.T, n *supervisedNetwork) {
+		n.keepQuorumUntilRetirement(1)
+		n.requireCheckpointInTime(n.boundary)
+	})
 }
 
+// KB1060
 func TestQuorumThatNeedsTheSeatOfAHandoverReachesItsBoundary(t *testing.T) {
-	if !knownbug.ExpectFailure(t, "KB1060", "checkpoint 30 s after the old key has stopped") {
-		requireBoundaryWithSpareSeats(t, 0)
+	t.Parallel()
+	runWithGaplessHandovers(t, func(*supervisedNetwork) {}, func(t *testing.T, n *supervisedNetwork) {
+		n.keepQuorumUntilRetirement(0)
+		startTime := n.now
+		n.runUntilVoting(0)
+		require.Less(t, n.now.Sub(startTime), resumptionTimeout, "time until the gateways are ready after the boundary")
+		n.runUntilCheckpoint(n.boundary + 2*recovery.BindingEpochCount)
+	})
+}
+
+// One further validator answers the stale test, so only the reply of the old key is missing.
+func TestRestartInAQuorumThatNeedsTheSeatOfAHandover(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1060", handoverHaltFailure) {
+		return
 	}
+	n := startHandoverNetwork(t, wire.Version10, false, func(*supervisedNetwork) {})
+	n.keepQuorumUntilRetirement(1)
+	n.isLost = func(next delivery) bool {
+		return int(next.from) == n.genesis.Parameters.Quorum && getInnerKind(next.payload) != wire.KindProgress
+	}
+	n.startHost(1)
+	n.requireCheckpointInTime(n.boundary)
+}
+
+func TestGaplessHandoverHasNoEpochWithBothKeys(t *testing.T) {
+	t.Parallel()
+	runWithGaplessHandovers(t, func(*supervisedNetwork) {}, func(t *testing.T, n *supervisedNetwork) {
+		running, lastOldNumber, firstNewNumber := n.hosts[0].GetReplica(), uint64(0), uint64(math.MaxUint64)
+		n.isLost = func(next delivery) bool {
+			switch number := n.hosts[next.from].config.Ledger.GetHeader().Number; {
+			case next.from == oldKeyID && isBinding(next.payload):
+				lastOldNumber = number
+			case next.from == newKeyID && isBinding(next.payload):
+				firstNewNumber = min(firstNewNumber, number)
+			}
+			return false
+		}
+		for number := n.boundary - membership.RetirementLeadEpochs - 1; number < n.boundary; number++ {
+			n.runUntil("a checkpoint of the old key", func() bool { return n.hosts[oldKeyID].GetStatus().Checkpoint == number })
+			old, isAnswering := n.hosts[oldKeyID].GetReplica(), number+membership.RetirementLeadEpochs < n.boundary
+			require.Equal(t, isAnswering, n.hosts[oldKeyID].GetStatus().IsReady)
+			for _, kind := range []wire.Kind{wire.KindProgressRequest, wire.KindReadPoll} {
+				messageCount := len(old.output.Messages)
+				old.HandleMessage(n.now, laggingID, wire.NewMessage(kind, old.peers[laggingID].nonce))
+				require.Equal(t, isAnswering, len(old.output.Messages) > messageCount, "answer to kind %d at checkpoint %d", kind, number)
+			}
+		}
+		require.True(t, running.getOpenEpoch().AcceptsHeight(0, 0))
+		require.False(t, n.hosts[oldKeyID].GetReplica().getOpenEpoch().AcceptsHeight(0, 0), "the old key takes a batch after its boundary")
+		n.runUntil("a vote of the old key in the epoch of its boundary", func() bool { return lastOldNumber == n.boundary-1 })
+		n.startHost(oldKeyID)
+		require.False(t, n.hosts[oldKeyID].GetReplica().getOpenEpoch().AcceptsHeight(0, 0), "the same after a restart")
+
+		n.runUntilVoting(newKeyID)
+		n.runUntilCheckpoint(n.hosts[0].GetStatus().Checkpoint + 1)
+		require.Nil(t, n.hosts[oldKeyID].GetReplica())
+		require.Same(t, running, n.hosts[0].GetReplica())
+		require.Equal(t, n.boundary-1, lastOldNumber)
+		require.GreaterOrEqual(t, firstNewNumber, n.boundary+2, "the new key has left the normal path in a running network")
+		require.Zero(t, n.hosts[newKeyID].disk.staleMarkNumber)
+	})
+}
+
+// The disk can be an image from before the boundary, of a key that has voted since.
+func TestNewKeyThatRestartsAfterItsDeclarationIsStale(t *testing.T) {
+	t.Parallel()
+	runWithGaplessHandovers(t, func(*supervisedNetwork) {}, func(t *testing.T, n *supervisedNetwork) {
+		n.startHost(newKeyID)
+		n.runUntil("the Replica of the new key", func() bool { return n.hosts[newKeyID].GetReplica() != nil })
+		require.True(t, n.hosts[newKeyID].disk.isStale)
+		n.runUntilVoting(newKeyID)
+	})
 }

@@ -58,7 +58,7 @@ func (r *Replica) getKeyring(members *membership.Configuration) protocol.Keyring
 func (r *Replica) followGovernance() {
 	state := r.config.Ledger.GetGovernance()
 	if r.header.ConfigurationRoot != r.configurationHash {
-		if len(r.handedOver) == 0 {
+		if len(r.handedOver) == 0 || r.retirementNumber != 0 {
 			r.hasEnded = true
 			return
 		}
@@ -75,14 +75,23 @@ func (r *Replica) followGovernance() {
 	if len(r.handedOver) > 0 {
 		r.drainNumber, r.hasEnded = 0, r.hasEnded || isRetired(&r.config, r.config.Self)
 	}
+	if slices.Contains(r.handedOver, r.config.Self) {
+		r.retirementNumber = r.header.BoundaryNumber
+	}
+}
+
+// isRetiring reports whether this key still votes in the epochs up to its boundary, but answers no progress request and no read poll.
+// It can run beside its successor, whose votes those answers would hide.
+func (r *Replica) isRetiring() bool {
+	return r.retirementNumber != 0 && r.header.Number+membership.RetirementLeadEpochs >= r.retirementNumber
 }
 
 func (r *Replica) getDrainNumber() uint64 { return r.drainNumber }
 
-// isRetired reports whether the key at index has applied the last checkpoint before its handover.
+// isRetired reports whether the key at index has stopped before the boundary of its handover.
 func isRetired(config *Config, index protocol.ValidatorIndex) bool {
 	state, header := config.Ledger.GetGovernance(), config.Ledger.GetHeader()
-	return header.Number+membership.RetirementLeadEpochs >= header.BoundaryNumber && slices.Contains(state.Current.ListHandedOver(state.Pending), index)
+	return !state.Current.HasGaplessHandovers() && header.Number+membership.RetirementLeadEpochs >= header.BoundaryNumber && slices.Contains(state.Current.ListHandedOver(state.Pending), index)
 }
 
 // replacePeers drops what the old keys of indexes have claimed. It clears every mark of a fault, which can stem from a later certificate.

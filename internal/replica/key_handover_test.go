@@ -26,10 +26,10 @@ import (
 const handoverSeatCount, oldKeyID, laggingID, newKeyID = 12, 2, 5, handoverSeatCount
 
 // startHandoverNetwork returns a small network with partial samples, which has just scheduled a handover. prepareNetwork runs before the request.
-func startHandoverNetwork(t *testing.T, hasLongReservations bool, prepareNetwork func(*supervisedNetwork)) *supervisedNetwork {
+func startHandoverNetwork(t *testing.T, wireVersion int, hasLongReservations bool, prepareNetwork func(*supervisedNetwork)) *supervisedNetwork {
 	t.Parallel()
 	n := &supervisedNetwork{testNetwork: newTestNetwork(t, handoverSeatCount), usesEd25519: true}
-	n.hasLongReservations = hasLongReservations
+	n.genesis.WireVersion, n.hasLongReservations = wireVersion, hasLongReservations
 	var err error
 	n.genesis.Parameters, err = params.Parameters{
 		ValidatorCount: handoverSeatCount, FaultyCount: 1, SampleSize: handoverSeatCount - 1, Alpha: 8, Beta: 3, LockConfidence: 2,
@@ -53,16 +53,22 @@ func startHandoverNetwork(t *testing.T, hasLongReservations bool, prepareNetwork
 	return n
 }
 
-// runWithHandoverNetworks runs test on a result of startHandoverNetwork for each kind of reservation.
+// runWithHandoverNetworks runs test on a result of startHandoverNetwork for each wire version and kind of reservation.
 func runWithHandoverNetworks(t *testing.T, prepareNetwork func(*supervisedNetwork), test func(t *testing.T, n *supervisedNetwork)) {
 	t.Parallel()
+	t.Run("version=9", func(t *testing.T) { test(t, startHandoverNetwork(t, wire.Version9, true, prepareNetwork)) })
+	runWithGaplessHandovers(t, prepareNetwork, test)
+}
+
+func runWithGaplessHandovers(t *testing.T, prepareNetwork func(*supervisedNetwork), test func(t *testing.T, n *supervisedNetwork)) {
 	for _, isLong := range []bool{false, true} {
-		t.Run(fmt.Sprintf("long=%t", isLong), func(t *testing.T) { test(t, startHandoverNetwork(t, isLong, prepareNetwork)) })
+		t.Run(fmt.Sprintf("long=%t", isLong), func(t *testing.T) { test(t, startHandoverNetwork(t, wire.Version10, isLong, prepareNetwork)) })
 	}
 }
 
 func (n *supervisedNetwork) eraseHost(index int) {
 	n.hosts[index] = supervisedHost{disk: &testDisk{isStale: n.hosts[index].disk != nil}, history: membership.NewHistory(n.genesis)}
+	n.hosts[index].versions = wire.VersionRange{Min: wire.Version9, Max: uint8(n.genesis.WireVersion)}
 	if n.hasLongReservations {
 		n.hosts[index].history.GetConfiguration(0).UsesLongReservations = true
 	}
@@ -82,50 +88,49 @@ func (n *supervisedNetwork) runUntilVoting(index int) {
 }
 
 func TestHandoverHasNoPauseAndNoEpochWithBothKeys(t *testing.T) {
-	runWithHandoverNetworks(t, func(*supervisedNetwork) {}, func(t *testing.T, n *supervisedNetwork) {
-		running := n.hosts[0].GetReplica()
-		lastOldNumber, firstNewNumber, hasNewReport := uint64(0), uint64(math.MaxUint64), false
-		n.isLost = func(next delivery) bool {
-			header := n.hosts[next.from].config.Ledger.GetHeader()
-			switch kind := getInnerKind(next.payload); {
-			case next.from == oldKeyID && (isBinding(next.payload) || kind == wire.KindProgress):
-				lastOldNumber = header.Number
-			case next.from == newKeyID && isBinding(next.payload):
-				firstNewNumber, hasNewReport = min(firstNewNumber, header.Number), hasNewReport || kind == checkpoint.KindReport
-			}
-			if header.Number+membership.RetirementLeadEpochs >= n.boundary && header.Number <= n.boundary {
-				require.NotContains(t, slices.Concat(header.Schedule.Batchers[0], header.Schedule.Batchers[1], header.Schedule.Leaders), protocol.ValidatorIndex(oldKeyID))
-			}
-			return false
+	n := startHandoverNetwork(t, wire.Version9, true, func(*supervisedNetwork) {})
+	running := n.hosts[0].GetReplica()
+	lastOldNumber, firstNewNumber, hasNewReport := uint64(0), uint64(math.MaxUint64), false
+	n.isLost = func(next delivery) bool {
+		header := n.hosts[next.from].config.Ledger.GetHeader()
+		switch kind := getInnerKind(next.payload); {
+		case next.from == oldKeyID && (isBinding(next.payload) || kind == wire.KindProgress):
+			lastOldNumber = header.Number
+		case next.from == newKeyID && isBinding(next.payload):
+			firstNewNumber, hasNewReport = min(firstNewNumber, header.Number), hasNewReport || kind == checkpoint.KindReport
 		}
-		n.runUntilCheckpoint(n.boundary - 1)
-		require.True(t, running.getOpenEpoch().AcceptsHeight(0, 0), "the epoch after the boundary takes batches")
-		require.Contains(t, n.hosts[oldKeyID].GetStatus().Detail, "has no seat any more")
-		n.startHost(oldKeyID)
-		require.Nil(t, n.hosts[oldKeyID].GetReplica())
-		n.runUntil("the Replica of the new key", func() bool { return n.hosts[newKeyID].GetReplica() != nil })
-		require.True(t, n.hosts[newKeyID].disk.isStale)
-		n.hosts[newKeyID].disk.isStale = false // a crash before the mark
-		n.startHost(newKeyID)
-		n.runUntil("a report of the new key in a checkpoint", func() bool {
-			require.True(t, running.isReady())
-			bundles := n.hosts[0].disk.bundles
-			bundle, err := checkpoint.DecodeBundle(running.members, nil, bundles[len(bundles)-1])
-			require.NoError(t, err)
-			return hasNewReport && slices.Contains(bundle.Proposal.Reporters, oldKeyID)
-		})
-		require.Same(t, running, n.hosts[0].GetReplica())
-		require.Equal(t, n.boundary-membership.RetirementLeadEpochs-1, lastOldNumber)
-		require.GreaterOrEqual(t, firstNewNumber, n.boundary+2)
-		require.GreaterOrEqual(t, n.hosts[newKeyID].disk.recoveredNumber, n.boundary+2)
-
-		// Only the new key speaks for the seat.
-		claim := wire.NewMessage(wire.KindProgressRequest, 77)
-		n.hosts[0].HandleMessage(n.now, oldKeyID, claim)
-		require.NotEqualValues(t, 77, running.peers[oldKeyID].nonce)
-		n.hosts[0].HandleMessage(n.now, newKeyID, claim)
-		require.EqualValues(t, 77, running.peers[oldKeyID].nonce)
+		if header.Number+membership.RetirementLeadEpochs >= n.boundary && header.Number <= n.boundary {
+			require.NotContains(t, slices.Concat(header.Schedule.Batchers[0], header.Schedule.Batchers[1], header.Schedule.Leaders), protocol.ValidatorIndex(oldKeyID))
+		}
+		return false
+	}
+	n.runUntilCheckpoint(n.boundary - 1)
+	require.True(t, running.getOpenEpoch().AcceptsHeight(0, 0), "the epoch after the boundary takes batches")
+	require.Contains(t, n.hosts[oldKeyID].GetStatus().Detail, "has no seat any more")
+	n.startHost(oldKeyID)
+	require.Nil(t, n.hosts[oldKeyID].GetReplica())
+	n.runUntil("the Replica of the new key", func() bool { return n.hosts[newKeyID].GetReplica() != nil })
+	require.True(t, n.hosts[newKeyID].disk.isStale)
+	n.hosts[newKeyID].disk.isStale = false // a crash before the mark
+	n.startHost(newKeyID)
+	n.runUntil("a report of the new key in a checkpoint", func() bool {
+		require.True(t, running.isReady())
+		bundles := n.hosts[0].disk.bundles
+		bundle, err := checkpoint.DecodeBundle(running.members, nil, bundles[len(bundles)-1])
+		require.NoError(t, err)
+		return hasNewReport && slices.Contains(bundle.Proposal.Reporters, oldKeyID)
 	})
+	require.Same(t, running, n.hosts[0].GetReplica())
+	require.Equal(t, n.boundary-membership.RetirementLeadEpochs-1, lastOldNumber)
+	require.GreaterOrEqual(t, firstNewNumber, n.boundary+2)
+	require.GreaterOrEqual(t, n.hosts[newKeyID].disk.recoveredNumber, n.boundary+2)
+
+	// Only the new key speaks for the seat.
+	claim := wire.NewMessage(wire.KindProgressRequest, 77)
+	n.hosts[0].HandleMessage(n.now, oldKeyID, claim)
+	require.NotEqualValues(t, 77, running.peers[oldKeyID].nonce)
+	n.hosts[0].HandleMessage(n.now, newKeyID, claim)
+	require.EqualValues(t, 77, running.peers[oldKeyID].nonce)
 }
 
 func TestValidatorsThatMissAHandoverCatchUp(t *testing.T) {

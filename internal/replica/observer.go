@@ -101,6 +101,8 @@ func (s *Supervisor) handleObserverMessage(from protocol.ValidatorIndex, message
 		}
 	case kind == wire.KindCertificate, kind == wire.KindBundleNotice, kind == wire.KindBundle:
 		o.downloader.HandleMessage(s.now, from, message)
+	case kind == checkpoint.KindApprovalRequest:
+		s.waiveApproval(from, message)
 	case !s.canObserverServe():
 	case kind == wire.KindProgressRequest:
 		reader := wire.NewReader(message[1:])
@@ -116,9 +118,27 @@ func (s *Supervisor) handleObserverMessage(from protocol.ValidatorIndex, message
 
 // canObserverServe is false after a conflict (R16), and for an old key until its handover, because the peers still take that for its seat (R20).
 func (s *Supervisor) canObserverServe() bool {
-	current := s.config.Ledger.GetGovernance().Current
-	isHandingOver := current.Number == s.scope.members.Number && isRetired(&s.config.Config, s.scope.getIndex(s.config.Self))
-	return !s.hasConflict() && !isHandingOver
+	return !s.hasConflict() && !s.isHandingOver()
+}
+
+func (s *Supervisor) isHandingOver() bool {
+	return s.config.Ledger.GetGovernance().Current.Number == s.scope.members.Number && isRetired(&s.config.Config, s.scope.getIndex(s.config.Self))
+}
+
+// waiveApproval answers for the seat of an old key that has stopped before its boundary, because a recovery awaits every seat (R16).
+// The key stays silent for an epoch in which it can hold a final payment or a checkpoint.
+func (s *Supervisor) waiveApproval(requester protocol.ValidatorIndex, message []byte) {
+	if s.hasConflict() || !s.isHandingOver() {
+		return
+	}
+	lastVotedEpoch := s.config.Ledger.GetHeader().BoundaryNumber - membership.RetirementLeadEpochs + 1
+	lastKnownEpoch := max(lastVotedEpoch, s.observer.downloader.GetHighestNumber())
+	if s.config.GetArchivedNumber != nil {
+		lastKnownEpoch = max(lastKnownEpoch, s.config.GetArchivedNumber())
+	}
+	if answer := recovery.WaiveApproval(message, lastKnownEpoch); answer != nil {
+		s.observer.actions.Send(answer, requester)
+	}
 }
 
 // hasConflict reports whether R16 forbids any further checkpoint or image.

@@ -76,6 +76,8 @@ type Replica struct {
 	// handedOver holds the seats of a pending handover. drainNumber is the boundary of any other pending change, or 0.
 	handedOver  []protocol.ValidatorIndex
 	drainNumber uint64
+	// retirementNumber is the boundary of the pending handover if that replaces this key, and otherwise 0.
+	retirementNumber uint64
 	// ending is nil until the boundary of a drain is certified, or this key is retired. hasEnded means that no further checkpoint is applied.
 	ending   *ending
 	hasEnded bool

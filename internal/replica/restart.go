@@ -17,6 +17,10 @@ import (
 
 func (r *Replica) newRecovery(now time.Time, hasRecords, hasPredecessor bool) (*recovery.Machine, error) {
 	config := &r.config
+	var handoverNumber uint64
+	if hasPredecessor {
+		handoverNumber = config.Membership.FindHandoverNumber(config.Membership.GetConfiguration(r.header.Number+1), config.Self)
+	}
 	return recovery.New(now, recovery.Config{
 		Members: r.members, Self: config.Self, Keyring: config.Keyring, Store: config.Store, Actions: &r.output.Actions, Random: r.random,
 		IsContinuing: config.IsContinuing, IsStale: config.IsStale, IsVouched: config.IsVouched, HasLostVotes: config.HasLostVotes, FollowsStateSync: config.FollowsStateSync,
@@ -24,13 +28,15 @@ func (r *Replica) newRecovery(now time.Time, hasRecords, hasPredecessor bool) (*
 		IsKnownCurrent:   config.IsKnownCurrent,
 		AwaitsOffline:    config.AwaitsOffline,
 		MissingVoteEpoch: config.MissingVoteEpoch, FirstStampNumber: config.FirstStampNumber,
-		RecoveredNumber: config.RecoveredNumber, Reservations: config.Reservations, HasStoppedCleanly: config.HasStoppedCleanly, HasRecords: hasRecords, HasPredecessor: hasPredecessor,
+		RecoveredNumber: config.RecoveredNumber, Reservations: config.Reservations, HasStoppedCleanly: config.HasStoppedCleanly, HasRecords: hasRecords, HandoverNumber: handoverNumber,
+		IsConfirmedCandidate: config.isConfirmedCandidate,
 	}, recovery.Env{
 		GetTime:               r.getTime,
 		GetHeader:             r.getHeader,
 		GetHighestCertificate: func() recovery.HighestCertificate { return r.downloader.GetHighestCertificate() },
 		GetEpochInterval:      func() time.Duration { return config.Timing.EpochInterval },
 		GetArchivedNumber:     r.getArchivedNumber,
+		GetRetirementNumber:   func() uint64 { return r.retirementNumber },
 		IsFaulty:              r.isFaulty,
 		MarkFaulty:            r.markFaulty,
 		ReportFatalError:      func(err error) { r.output.Fatal = err },
@@ -66,15 +72,21 @@ func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []
 		return
 	}
 	if int(from) >= len(r.peers) { // An observer can be an old key, whose stale test must not count this reply.
-		r.output.Send(encodeUncountedProgress(nonce, r.downloader.GetHighestNumber(), r.header.Number), from)
+		r.sendProgress(encodeUncountedProgress(nonce, r.downloader.GetHighestNumber(), r.header.Number), from)
 		return
 	}
-	r.output.Send(r.recovery.BuildProgress(from, nonce).Encode(), from)
+	r.sendProgress(r.recovery.BuildProgress(from, nonce).Encode(), from)
 	if peer := &r.peers[from]; peer.nonce != nonce {
 		peer.nonce = nonce
 		r.reads.RecordRestart(from)
 		r.coordinator.HandleValidatorReturn(r.now)
 		r.leases.Renew(r.now, from)
+	}
+}
+
+func (r *Replica) sendProgress(message []byte, requester protocol.ValidatorIndex) {
+	if !r.isRetiring() {
+		r.output.Send(message, requester)
 	}
 }
 

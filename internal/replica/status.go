@@ -24,6 +24,9 @@ func (r *Replica) GetStatus() Status {
 	switch {
 	case r.conflict != nil:
 		status.State, status.Detail = StateFollowing, r.conflict.Error()
+	case r.isRetiring():
+		status.State, status.IsReady, status.IsObserver = StateFollowing, false, true
+		status.Detail = fmt.Sprintf("this validator's key signs its last checkpoints; the seat's new key takes over in epoch %d", r.retirementNumber+1)
 	case r.reads.IsBehind():
 		status.State = StateSyncing
 		status.Detail = fmt.Sprintf("catching up from checkpoint %d to certificate %d", r.header.Number, r.downloader.GetHighestNumber())

@@ -149,6 +149,7 @@ func (s *Supervisor) startMember(scope *scope, isContinuing bool) error {
 		s.member.Machine = host.WrapReplica(config, created)
 	}
 	host.Records, host.Reservations, host.IsVouched = nil, nil, false
+	host.isConfirmedCandidate = false
 	host.Seed = protocol.ComputeDigest("voltra/next-seed/1", scope.members.NetworkID, host.Seed[:])
 	return nil
 }

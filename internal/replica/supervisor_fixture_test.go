@@ -66,7 +66,7 @@ func startSupervisedNetwork(t *testing.T) *supervisedNetwork {
 }
 
 // startHost starts a validator after a power loss.
-func (n *supervisedNetwork) startHost(index int) {
+func (n *supervisedNetwork) startHost(index int, edits ...func(*Config)) {
 	host, self, state := &n.hosts[index], membership.PeerID(index), ledger.NewState(n.genesis, getTestAccounts())
 	host.disk = host.disk.copyAfterPowerLoss()
 	for _, encoded := range host.disk.bundles {
@@ -77,8 +77,7 @@ func (n *supervisedNetwork) startHost(index int) {
 		state.Commit(transition)
 	}
 	n.startCount++
-	var err error
-	host.Supervisor, err = NewSupervisor(n.now, SupervisorConfig{
+	config := SupervisorConfig{
 		Config: Config{
 			Genesis: n.genesis, Membership: host.history, Self: self, Ledger: state, Store: host.disk, MaxMessageBytes: 1400, Seed: [32]byte{n.startCount},
 			Certificate: host.disk.certificate, IsStale: host.disk.isStale, RecoveredNumber: host.disk.recoveredNumber, Records: host.disk.records, Reservations: host.disk.reservations,
@@ -96,7 +95,12 @@ func (n *supervisedNetwork) startHost(index int) {
 		GetTiming:     func(*membership.Configuration) Timing { return testTiming },
 		Versions:      host.versions,
 		SignOperation: governancetest.NewSigner(getTestSeed(self)),
-	})
+	}
+	for _, editConfig := range edits {
+		editConfig(&config.Config)
+	}
+	var err error
+	host.Supervisor, err = NewSupervisor(n.now, config)
 	require.NoError(n.t, err)
 }
 

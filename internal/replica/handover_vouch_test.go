@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/wire"
+)
+
+// KB2003: all other seats lose their votes while the handover is pending. Both of its keys keep running.
+func TestVouchResumesBeforeTheBoundaryOfAHandover(t *testing.T) {
+	runWithHandoverNetworks(t, func(*supervisedNetwork) {}, func(_ *testing.T, n *supervisedNetwork) {
+		n.runUntilCheckpoint(n.boundary - 3)
+		for index := range handoverSeatCount {
+			if host := &n.hosts[index]; index != oldKeyID {
+				host.disk = &testDisk{bundles: host.disk.bundles, certificate: host.disk.certificate}
+				n.startHost(index, func(config *Config) { config.IsVouched, config.HasLostVotes, config.AwaitsOffline = true, true, true })
+			}
+		}
+		n.requireCheckpointInTime(n.boundary - 1)
+	})
+}
+
+func TestRetiredKeyWaivesNoApprovalThatItsStateCanContradict(t *testing.T) {
+	n := startHandoverNetwork(t, wire.Version9, true, func(*supervisedNetwork) {})
+	old := &n.hosts[oldKeyID]
+	isWaived := func(epoch uint64) bool {
+		messageCount := len(old.observer.actions.Messages)
+		old.HandleMessage(n.now, 0, wire.NewMessage(checkpoint.KindApprovalRequest, epoch))
+		return len(old.observer.actions.Messages) > messageCount
+	}
+	lastVotedEpoch := n.boundary - membership.RetirementLeadEpochs + 1
+	n.runUntil("the retirement of the old key", func() bool { return old.GetReplica() == nil })
+	require.False(t, isWaived(lastVotedEpoch))
+	require.True(t, isWaived(lastVotedEpoch+1))
+
+	n.runUntil("a later certificate", func() bool { return old.GetStatus().HighestCertificate == lastVotedEpoch+1 })
+	require.False(t, isWaived(lastVotedEpoch+1))
+	old.config.GetArchivedNumber = func() uint64 { return lastVotedEpoch + 2 }
+	require.False(t, isWaived(lastVotedEpoch+2))
+	require.True(t, isWaived(lastVotedEpoch+3))
+}
