@@ -99,7 +99,7 @@ func (m *Machine) fillGaps() {
 		var expiresAt uint64
 		for _, waiting := range behindGap {
 			isFillable := waiting.getMinSequence()-sequence <= maxFillerCount || waiting.getMinSequence() <= m.lostSpentCount
-			if waiting.State == StatePending && !waiting.IsFiller && isFillable {
+			if waiting.State == StatePending && !waiting.IsFiller && isFillable && !m.hasSupersededSubmission(waiting) {
 				expiresAt = max(expiresAt, waiting.Signed.ExpiresAt)
 			}
 		}

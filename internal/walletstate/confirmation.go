@@ -9,7 +9,12 @@ func (p *purchase) reliesOnFile() bool {
 func (p *purchase) needsConfirmation(m *Machine) bool {
 	refused := m.sales[GetSaleKey(p.Request)]
 	isRefusalUnproven := refused != nil && (refused.MayBeOutdated || !m.acceptsOutcome(refused))
-	return p.reliesOnFile() && (m.counters.SkippedAtMillis > 0 || isRefusalUnproven)
+	return p.mayRepeatSkippedCoin(m) || p.reliesOnFile() && isRefusalUnproven
+}
+
+// mayRepeatSkippedCoin reports whether a coin that this file cannot explain can have paid the request, and the ledger would not notice.
+func (p *purchase) mayRepeatSkippedCoin(m *Machine) bool {
+	return p.reliesOnFile() && m.counters.SkippedAtMillis > 0
 }
 
 // isVerifyingSpends reports whether a running task can still show a spent coin as skipped.

@@ -43,6 +43,10 @@ type modelDevice struct {
 	lastReply    Reply
 	// trustsGateways applies from the next openFile on. forgesFinal makes the gateway drop the next submission of a call, and report it as final.
 	trustsGateways, forgesFinal bool
+	// hasLostSpends is true from a restore that has lost spends of the file until its lower bound is one again.
+	hasLostSpends bool
+	// hasAmbiguousCoins means that such a restore has kept coins, which another file can have spent since.
+	hasAmbiguousCoins bool
 	// cancelledAt and declinedAt hold the length of the file at a cancellation and at a decline, until the caller asks for the payment.
 	cancelledAt, declinedAt map[payment.Payment]int
 }
@@ -63,10 +67,8 @@ type model struct {
 	requests   []payment.Request
 	lastCallID CallID
 	// dropsSearches leaves each TaskSearchAmount without an answer.
-	dropsSearches bool
-	clockOffset   time.Duration // of the devices
-	// hasLostSpends means that the ledger was restored from an earlier state.
-	hasLostSpends  bool
+	dropsSearches  bool
+	clockOffset    time.Duration // of the devices
 	hasZeroBalance bool
 	// disclosed holds the payments and voids that a shop or a gateway has seen, and can submit at any time.
 	disclosed []payment.Payment
@@ -127,11 +129,21 @@ func (m *model) applyEvent(device *modelDevice, event Event) Actions {
 	if testing.Verbose() {
 		m.t.Logf("%v device %d: %T%.150s: %+v, ledger %d, reply %v/%d", m.now.Sub(startTime), slices.Index(m.devices, device), event, fmt.Sprint(event), counters, len(m.spends), actions.Reply.IsDone, actions.Reply.Failure)
 	}
-	if !m.hasLostSpends {
-		require.LessOrEqual(m.t, counters.SpentCount-counters.TrustedSpendCount, uint64(len(m.spends)), "SpentCount is no lower bound")
-		require.GreaterOrEqual(m.t, counters.SpentCount, previous.SpentCount)
+	if proof, isProof := event.(AccountProofEnded); isProof && device.hasLostSpends && counters.SpentCount < previous.SpentCount {
+		previous.SpentCount, device.hasLostSpends, device.hasAmbiguousCoins = proof.NextSequence, false, proof.NextSequence > 0
+		for _, write := range actions.Writes { // The wallet cancels a payment whose request such a coin can have paid.
+			if fields := write.Record.Signed.Payment; write.Record.IsSuperseded && !fields.IsRanged() && device.hasAmbiguousCoins {
+				m.mayCancel[fields] = true
+			}
+		}
 	}
-	require.True(m.t, m.deviceCount > 1 || m.hasLostSpends || counters.SkippedAtMillis == 0, "the only file assumes a second one")
+	if device.hasLostSpends {
+		require.LessOrEqual(m.t, counters.SpentCount, max(previous.SpentCount, uint64(len(m.spends))), "SpentCount rises above the ledger")
+	} else {
+		require.LessOrEqual(m.t, counters.SpentCount-counters.TrustedSpendCount, uint64(len(m.spends)), "SpentCount is no lower bound")
+	}
+	require.GreaterOrEqual(m.t, counters.SpentCount, previous.SpentCount)
+	require.True(m.t, m.deviceCount > 1 || device.hasAmbiguousCoins || counters.SkippedAtMillis == 0, "the only file assumes a second one")
 	device.file.writes = append(device.file.writes, actions.Writes...)
 	if ended, hasPayment := event.(PaymentTaskEnded); hasPayment && ended.IsDeclined && !running[ended.Task].entry.IsFiller {
 		device.declinedAt[running[ended.Task].entry.Signed.Payment] = len(device.file.writes)
@@ -173,7 +185,7 @@ func (m *model) applyCallEvent(device *modelDevice, running modelCall, event Eve
 		return
 	}
 	device.lastReply, device.calls = reply, slices.DeleteFunc(device.calls, func(other modelCall) bool { return other == running })
-	require.False(m.t, reply.Failure == FailureUnconfirmed && m.deviceCount == 1 && !m.hasLostSpends, "the only file needs a confirmation")
+	require.False(m.t, reply.Failure == FailureUnconfirmed && m.deviceCount == 1 && !device.hasAmbiguousCoins, "the only file needs a confirmation")
 	if running.purchase == nil || reply.Failure != FailureNone {
 		return
 	}
@@ -185,7 +197,8 @@ func (m *model) applyCallEvent(device *modelDevice, running modelCall, event Eve
 		m.disclosed, device.file.syncedCount = append(m.disclosed, fields), len(device.file.writes)
 		m.mayCancel[fields] = m.mayCancel[fields] || reply.Record.State == StatePending
 	} else if _, behindGap := device.machine.findFreeSequence(); !m.hasFaults && device.machine.refusedFillerExpiry == 0 && !isExpired(m.now, fields.ExpiresAt) {
-		require.NotContains(m.t, behindGap, device.machine.sales[reply.Record.GetSaleKey()], "Send has waited behind a free coin")
+		isWithheld := device.hasAmbiguousCoins && reply.Record.IsSuperseded // Fillers could let it pay its request again.
+		require.False(m.t, slices.Contains(behindGap, device.machine.sales[reply.Record.GetSaleKey()]) && !isWithheld, "Send has waited behind a free coin")
 	}
 }
 

@@ -50,6 +50,31 @@ func (m *Machine) dropLostSpends(proof *AccountProofEnded) {
 	if c := &m.counters; proof.NextSequence < c.SpentCount && !proof.HasLaterPayments && !m.config.TrustsGateways {
 		m.lostSpentCount, c.ExplainedCount = max(m.lostSpentCount, c.SpentCount), 0
 		c.SpentCount, c.BaseCount, m.pipeline.state = proof.NextSequence, proof.NextSequence, pipelineClosed
+		for _, open := range m.unresolved {
+			if c.SpentCount > 0 && open.State == StatePending && !open.Signed.IsRanged() && !open.IsFiller && open.GetSaleKey().HasReference() && !m.isClosed(open) {
+				m.storeFlag(open, &open.IsSuperseded, true) // One of the unexplained coins can have paid its request.
+			}
+		}
 		m.fillGaps()
 	}
+}
+
+// hasSupersededSubmission reports whether a payment that dropLostSpends has superseded is still being submitted, so that fillers would make it final.
+func (m *Machine) hasSupersededSubmission(open *entry) bool {
+	if open.IsSuperseded && open.getMinSequence() <= m.lostSpentCount {
+		for _, task := range m.tasks {
+			if task.entry == open && task.kind == TaskSubmit {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// dropLostEpochs requires a current checkpoint. No epoch of its chain exceeds it by over maxEpochLag.
+func (c *Counters) dropLostEpochs(checkpoint uint64) {
+	if c.ProvenCheckpoint > checkpoint+maxEpochLag { // A restore has lost that checkpoint.
+		c.ProvenCheckpoint, c.HighestEpoch = checkpoint, checkpoint
+	}
+	c.HighestEpoch = min(c.HighestEpoch, checkpoint+maxEpochLag) // A gateway can also have overstated it.
 }

@@ -35,6 +35,14 @@ func (m *model) runWrongClocks() {
 	require.Equal(m.t, StateFinal, m.sendRequest(second, m.newRequest(2, false)).Record.State)
 }
 
+// restoreLedger keeps the first keptCount spends, and lets a minute pass.
+func (m *model) restoreLedger(keptCount int) {
+	m.spends, m.now = m.spends[:keptCount], m.now.Add(time.Minute)
+	for _, device := range m.devices {
+		device.hasLostSpends = device.machine.counters.SpentCount > uint64(keptCount)
+	}
+}
+
 // runRestore removes the last spends from the ledger.
 func (m *model) runRestore() {
 	device := m.devices[0]
@@ -46,7 +54,7 @@ func (m *model) runRestore() {
 	for range 4 {
 		m.sendRequest(device, newRequest())
 	}
-	m.spends, m.hasLostSpends, m.now = m.spends[:m.random.IntN(4)], true, m.now.Add(time.Minute)
+	m.restoreLedger(m.random.IntN(4))
 	m.openFile(device, false)
 	hasKeptSpends := len(m.spends) > 0 // The file cannot tell them from those of another file (KB1833).
 	m.startPurchase(device, StartPurchase{Request: newRequest(), IsConfirmedUnpaid: hasKeptSpends})
@@ -68,7 +76,7 @@ func (m *model) repeatRequestAfterRestore(paidCount int) Reply {
 	for range keptCount + 4 {
 		m.sendRequest(first, m.newRequest(2, false))
 	}
-	m.spends, m.hasLostSpends, m.now = m.spends[:keptCount], true, m.now.Add(time.Minute)
+	m.restoreLedger(keptCount)
 	for range paidCount {
 		m.startPurchase(second, StartPurchase{Request: m.newRequest(2, false), IsConfirmedUnpaid: true})
 		m.runUntilIdle(second)
@@ -86,7 +94,7 @@ func (m *model) runRestoreWithSecondFile() {
 func (m *model) runRestoreWithWideGap() {
 	const lostCount = maxFillerCount + 8
 	device := m.devices[0]
-	m.hasLostSpends, device.file.writes = true, []Write{{Counters: Counters{SpentCount: lostCount, BaseCount: lostCount, ExplainedCount: lostCount}}}
+	device.hasLostSpends, device.file.writes = true, []Write{{Counters: Counters{SpentCount: lostCount, BaseCount: lostCount, ExplainedCount: lostCount}}}
 	m.openFile(device, false)
 	request := m.newRequest(2, true)
 	request.LastEpoch = m.getEpoch() + 100
@@ -136,12 +144,8 @@ func TestFileAsksAfterAnotherHasRespentAllItsLostCoins(t *testing.T) {
 	require.Equal(t, FailureUnconfirmed, newModel(t, modelCase{2, false}, 0, nil).repeatRequestAfterRestore(4).Failure, "the request is paid again")
 }
 
-// The fillers let a payment from before the restore pass the coin on which the second file has paid its request.
-func TestPendingPaymentIsNotPaidAgainAfterARestore(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB1833", "is paid twice") {
-		return
-	}
-	m := newModel(t, modelCase{2, false}, 0, nil)
+// restoreBelowPendingPayment lets the second file pay a request that the first one has pending from before a restore.
+func (m *model) restoreBelowPendingPayment() payment.Request {
 	first, second := m.devices[0], m.devices[1]
 	for range 4 {
 		m.sendRequest(first, m.newRequest(2, false))
@@ -149,14 +153,54 @@ func TestPendingPaymentIsNotPaidAgainAfterARestore(t *testing.T) {
 	request := m.newRequest(2, false)
 	request.ExpiresAt = uint64(m.now.Add(day).Unix())
 	m.startPurchase(first, StartPurchase{Request: request})
-	m.spends, m.hasLostSpends, m.now = nil, true, m.now.Add(time.Minute)
+	m.restoreLedger(0)
 	m.sendRequest(second, request)
 	m.now = m.now.Add(6 * time.Second)
 	m.openFile(first, false)
 	m.startPurchase(first, StartPurchase{Request: request})
 	m.applyEvent(first, GapClaimed{first.tasks[0].ID})
+	m.applyEvent(first, m.runAccountTask(first.tasks[1])) // The gateway holds the submission.
+	first.tasks = slices.Delete(first.tasks, 1, 2)
 	m.runUntilIdle(first)
-	m.sendRequest(first, request)
+	return request
+}
+
+func (m *model) runPendingPaymentAfterRestore() {
+	device, request := m.devices[0], m.restoreBelowPendingPayment()
+	if m.random.IntN(2) == 0 {
+		m.openFile(device, false)
+	}
+	switch m.random.IntN(3) {
+	case 0:
+		m.startResumption(device)
+	case 1:
+		m.startPurchase(device, StartPurchase{Request: m.newRequest(2, false), IsConfirmedUnpaid: true})
+	}
+	m.runUntilIdle(device)
+	m.startPurchase(device, StartPurchase{Request: request, IsHandOver: m.random.IntN(2) == 0})
+	m.runUntilIdle(device)
+	m.checkLedger()
+	require.Equal(m.t, FailureUnconfirmed, device.lastReply.Failure)
+	m.checkRecovery(device)
+}
+
+// KB1833
+func TestPendingPaymentIsNotPaidAgainAfterARestore(t *testing.T) {
+	runScenario(t, (*model).runPendingPaymentAfterRestore)
+}
+
+// A gateway or a shop submits the payment after the fillers, and before its void.
+func TestHeldPaymentIsNotPaidAgainAfterARestore(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1833", "is paid twice") {
+		return
+	}
+	m := newModel(t, modelCase{2, false}, 0, nil)
+	device := m.devices[0]
+	m.restoreBelowPendingPayment()
+	held := device.machine.ListPending()[0].Signed.Payment
+	for m.startResumption(device); len(device.tasks) > 0; m.applyEntry(held) {
+		m.runTask(device)
+	}
 	m.checkLedger()
 }
 

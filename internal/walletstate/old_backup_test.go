@@ -9,23 +9,52 @@ import (
 	"voltra.dev/voltra/internal/knownbug"
 )
 
+// restoreOldBackup removes the second of two spends, and returns the chain to its epoch of backupAge ago.
+func (m *model) restoreOldBackup(backupAge time.Duration, knowsLostCheckpoint bool) {
+	device := m.devices[0]
+	require.Equal(m.t, StateFinal, m.sendRequest(device, m.newRequest(2, false)).Record.State)
+	m.now = m.now.Add(2 * time.Hour)
+	if knowsLostCheckpoint {
+		m.applyEvent(device, m.proveAccount(m.getEpoch()-2))
+	}
+	require.Equal(m.t, StateFinal, m.sendRequest(device, m.newRequest(2, false)).Record.State)
+	m.restoreLedger(1)
+	// The model derives the epoch from m.now, so the offset keeps the clock of the device monotonic.
+	m.now, m.clockOffset = m.now.Add(-backupAge), backupAge
+}
+
+// sendFromNewProcess returns the state of a new purchase, whose request has no expiry.
+func (m *model) sendFromNewProcess() State {
+	device, request := m.devices[0], m.newRequest(2, false)
+	request.ExpiresAt = 0
+	m.openFile(device, false)
+	m.startPurchase(device, StartPurchase{Request: request, IsConfirmedUnpaid: true})
+	m.runUntilIdle(device)
+	return device.lastReply.Record.State
+}
+
+func (m *model) runRestoreOfOldBackup() {
+	knowsLostCheckpoint := m.random.IntN(2) == 0
+	if m.restoreOldBackup(time.Hour, knowsLostCheckpoint); !knowsLostCheckpoint {
+		m.sendFromNewProcess()
+		m.now = m.now.Add(maxEpochLag * epochDuration)
+	}
+	require.Equal(m.t, StateFinal, m.sendFromNewProcess())
+}
+
+// KB1770
+func TestWalletPaysWithin32EpochsAfterARestoreFromAnOldBackup(t *testing.T) {
+	runScenario(t, (*model).runRestoreOfOldBackup)
+}
+
 func TestWalletPaysAfterARestoreFromAnOldBackup(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB1770", "state of the purchase after a restore from a backup of an hour ago") {
 		return
 	}
-	// purchaseAfterRestore removes the second of two spends, and returns the chain to its epoch of backupAge ago.
 	purchaseAfterRestore := func(backupAge time.Duration) State {
 		m := newModel(t, modelCase{2, false}, 0, nil)
-		device := m.devices[0]
-		require.Equal(t, StateFinal, m.sendRequest(device, m.newRequest(2, false)).Record.State)
-		m.now = m.now.Add(2 * time.Hour)
-		require.Equal(t, StateFinal, m.sendRequest(device, m.newRequest(2, false)).Record.State)
-		// The model derives the epoch from m.now, so the offset keeps the clock of the device monotonic.
-		m.spends, m.hasLostSpends, m.now, m.clockOffset = m.spends[:1], true, m.now.Add(time.Minute-backupAge), backupAge
-		m.openFile(device, false)
-		m.startPurchase(device, StartPurchase{Request: m.newRequest(2, false), IsConfirmedUnpaid: true})
-		m.runUntilIdle(device)
-		return device.lastReply.Record.State
+		m.restoreOldBackup(backupAge, false)
+		return m.sendFromNewProcess()
 	}
 	require.Equal(t, StateFinal, purchaseAfterRestore(0), "control with a current archive")
 	require.Equal(t, StateFinal, purchaseAfterRestore(time.Hour), "state of the purchase after a restore from a backup of an hour ago")

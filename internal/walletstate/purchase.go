@@ -102,7 +102,7 @@ func (p *purchase) advance(m *Machine, isInterrupted bool) Reply {
 	case sale != p.existing: // A replacement follows the later payments too.
 		p.stage, p.existing = stageStart, sale
 	}
-	if sale != nil && !p.IsHandOver { // Otherwise fillGaps could cancel the payment that this step submits.
+	if sale != nil && !p.IsHandOver && !p.mayRepeatSkippedCoin(m) { // Otherwise fillGaps could cancel the payment that this step submits.
 		m.storeFlag(sale, &sale.IsSuperseded, false)
 	}
 	isSearching := p.advanceSearch(m)
@@ -113,7 +113,7 @@ func (p *purchase) advance(m *Machine, isInterrupted bool) Reply {
 		return m.awaitTask()
 	case sale == nil:
 		return p.signNewPayment(m)
-	case p.isSecondPayment(sale), m.hasReplacedSigner(&sale.Record): // Its refusal restarts the purchase.
+	case p.isSecondPayment(sale), m.hasReplacedSigner(&sale.Record), sale.IsSuperseded && p.mayRepeatSkippedCoin(m): // Its refusal restarts the purchase.
 		m.storeFlag(sale, &sale.IsSuperseded, true)
 		p.stage, p.submitted, p.replaceable, p.isRepeat = stageOutcome, sale, sale, false
 		m.startTask(sale, Task{Kind: TaskCancel, Call: p.Call})

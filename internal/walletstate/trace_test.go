@@ -167,6 +167,8 @@ func TestWriteTraces(t *testing.T) {
 		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runWrongClocks()
 		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runRestore()
 		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runRestoreWithSecondFile()
+		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runPendingPaymentAfterRestore()
+		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runRestoreOfOldBackup()
 		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runTrustedTime()
 		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runUnansweredSearch()
 		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runListWithSlowClock()

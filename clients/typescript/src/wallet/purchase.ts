@@ -56,11 +56,11 @@ export class Purchase {
     if (sale && !sale.isPending) return this.#repeatOutcome(sale);
     if (m.hasWriteFailed && !sale) return failCall("write");
     if (sale !== preparation.existing) [preparation.stage, preparation.existing] = ["start", sale];
-    if (sale && !isHandOver) m.storeFlag(sale, "isSuperseded", false);
+    if (sale && !isHandOver && !this.#mayRepeatSkippedCoin) m.storeFlag(sale, "isSuperseded", false);
     const isSearching = this.#advanceSearch();
     const reply = (await preparation.advanceStages()) ?? (isSearching ? m.awaitTask() : undefined);
     if (reply || !sale) return reply ?? this.#signNewPayment();
-    if ((this.#search === "paid" && !this.#hasLedgerRequest(sale)) || m.hasReplacedSigner(sale.record)) return this.#cancelPayment(sale);
+    if ((this.#search === "paid" && !this.#hasLedgerRequest(sale)) || m.hasReplacedSigner(sale.record) || (sale.record.isSuperseded && this.#mayRepeatSkippedCoin)) return this.#cancelPayment(sale);
     if (isHandOver && !preparation.isUsableByShop(sale)) return failCall("outcomeUnknown", { record: sale.record });
     if (preparation.lacksCheckpoint) return failCall("distantLastEpoch", { record: sale.record });
     if (isHandOver && this.#search === "unanswered") return failCall("amountUnconfirmed", { record: sale.record });
@@ -86,7 +86,7 @@ export class Purchase {
     return true;
   }
 
-  /** Cancels a pending payment that the ledger would apply beside the proven one, or that has an earlier key. Its refusal restarts the call. */
+  /** Cancels a pending payment that the ledger could apply beside another one of its request, or that has an earlier key. Its refusal restarts the call. */
   #cancelPayment(sale: Entry): Reply {
     this.m.storeFlag(sale, "isSuperseded", true);
     [this.#awaited, this.#submitted, this.#replaceable, this.#isRepeat] = ["outcome", sale, sale, false];
@@ -127,8 +127,10 @@ export class Purchase {
   /** Reports whether a payment that this wallet does not hold as final can have paid the request, and the ledger would not notice. */
   #needsConfirmation(): boolean {
     const [{ m }, refused] = [this, this.m.sales.get(this.#preparation.saleKey)];
-    return this.#preparation.reliesOnWallet && (m.counters.skippedAtMillis > 0 || (refused !== undefined && !m.acceptsOutcome(refused)));
+    return this.#mayRepeatSkippedCoin || (this.#preparation.reliesOnWallet && refused !== undefined && !m.acceptsOutcome(refused));
   }
+
+  get #mayRepeatSkippedCoin(): boolean { return this.#preparation.reliesOnWallet && this.m.counters.skippedAtMillis > 0; }
 
   /** Returns the abandoned payments that a new payment for a shop would wait for, or would leave chargeable. */
   #listUncancelled(): Entry[] {

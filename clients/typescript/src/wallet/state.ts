@@ -18,7 +18,7 @@ export const QUERY_TIMEOUT_MILLIS = 2000;
 /** Covers the checkpoints between a final payment and the certificate of its account. */
 export const CERTIFICATION_TIMEOUT_MILLIS = 4 * QUERY_TIMEOUT_MILLIS;
 /** Covers the distance from a current checkpoint to the open epoch. */
-const MAX_EPOCH_LAG = 32;
+export const MAX_EPOCH_LAG = 32;
 
 /** A record with the volatile state of its tasks. */
 export class Entry {

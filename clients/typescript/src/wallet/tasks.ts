@@ -1,8 +1,8 @@
 // Starts the wallet's tasks, and applies their results.
 import { ZERO_REFERENCE } from "../payment.js";
 import type { AccountProof, AccountRead, PaymentTask, PaymentTaskEnded, PaymentTaskKind, ProofTask } from "./events.js";
-import { UNDATED_MILLIS, getRecordRequest, getStatus, isBeingCancelled, isExpired, isSearchable, isUnresolved } from "./record.js";
-import { CERTIFICATION_TIMEOUT_MILLIS, DEFAULT_LIFETIME_MILLIS, type Entry, QUERY_TIMEOUT_MILLIS, type WalletState } from "./state.js";
+import { UNDATED_MILLIS, getRecordKey, getRecordRequest, getStatus, isBeingCancelled, isExpired, isSearchable, isUnresolved } from "./record.js";
+import { CERTIFICATION_TIMEOUT_MILLIS, DEFAULT_LIFETIME_MILLIS, type Entry, MAX_EPOCH_LAG, QUERY_TIMEOUT_MILLIS, type WalletState } from "./state.js";
 
 /** The time that a shop has to submit a payment before a purchase cancels or replaces it. */
 export const HAND_OVER_GRACE_MILLIS = 1000;
@@ -76,12 +76,17 @@ export function proveSkippedTime(m: WalletState): void {
   else if (m.hasRetentionEnded(m.nowMillis)) startProof(m);
 }
 
+/** Reports whether a payment that a restore has superseded is still being submitted, so that fillers would make it final. */
+function hasSupersededSubmission(m: WalletState, open: Entry): boolean {
+  return open.record.isSuperseded === true && open.minSequence <= m.lostSpentCount && [...m.tasks.values()].some(({ entry, kind }) => entry === open && kind === "submit");
+}
+
 /** Spends each free coin below an unexpired pending payment on a payment of one minor unit to the account itself. */
 export async function fillGaps(m: WalletState): Promise<void> {
   while (!m.hasWriteFailed) {
     const { sequence, behindGap } = m.findFreeSequence();
     const isFillable = (open: Entry) => open.minSequence - sequence <= MAX_FILLER_COUNT || open.minSequence <= m.lostSpentCount;
-    const expiresAt = Math.max(0, ...behindGap.filter((open) => open.isPending && !open.record.isFiller && isFillable(open)).map((open) => open.expiresAt));
+    const expiresAt = Math.max(0, ...behindGap.filter((open) => open.isPending && !open.record.isFiller && isFillable(open) && !hasSupersededSubmission(m, open)).map((open) => open.expiresAt));
     if (sequence < m.lostSpentCount && sequence - m.counters.spentCount >= MAX_FILLER_COUNT) return; // The outcome of a filler continues the loop.
     if (expiresAt <= m.refusedFillerExpiry || isExpired(m.nowMillis, expiresAt)) return;
     const fields = { sequence: BigInt(sequence), payee: m.config.key.address, amount: 1n, reference: ZERO_REFERENCE, expiresAt };
@@ -114,6 +119,10 @@ export function applyAccountRead(m: WalletState, read: AccountRead): void {
 export async function applyAccountProof(m: WalletState, { nextSequence, checkpoint, isCurrent, timeMillis, hasLaterPayments }: AccountProof): Promise<void> {
   const { counters } = m;
   m.account.isProving = false;
+  if (isCurrent && !m.config.trustsGateways) { // Later epochs are lost in a restore, or overstated.
+    if (counters.provenCheckpoint > checkpoint + MAX_EPOCH_LAG) counters.provenCheckpoint = counters.highestEpoch = checkpoint;
+    counters.highestEpoch = Math.min(counters.highestEpoch, checkpoint + MAX_EPOCH_LAG);
+  }
   m.raiseSpentCount(nextSequence);
   counters.provenCheckpoint = Math.max(counters.provenCheckpoint, checkpoint);
   if (isCurrent) m.account.currentProofCount++;
@@ -130,6 +139,9 @@ export async function applyAccountProof(m: WalletState, { nextSequence, checkpoi
     if (nextSequence < counters.spentCount && !hasLaterPayments && !m.config.trustsGateways) { // A restore of the network has lost spends.
       [m.lostSpentCount, counters.explainedCount] = [Math.max(m.lostSpentCount, counters.spentCount), 0]; // Another wallet can have spent coins since.
       [counters.spentCount, counters.baseCount, m.pipeline.state] = [nextSequence, nextSequence, "closed"];
+      for (const open of nextSequence > 0 ? m.listPending() : []) { // One of the unexplained coins can have paid its request.
+        if (!open.isRanged && !open.record.isFiller && getRecordKey(open.record) && !m.isClosed(open)) m.storeFlag(open, "isSuperseded", true);
+      }
       await fillGaps(m);
     }
     counters.explainedCount = Math.min(counters.explainedCount, counters.spentCount);
