@@ -110,7 +110,7 @@ func (w *Wallet) createKeyRecord(ctx context.Context, recordType payment.KeyReco
 	if err != nil {
 		return Result{}, err
 	} else if existing.IsVerified {
-		return w.resumeKeyRecord(ctx, request, isPending, &existing, recordType, key)
+		return w.resumeKeyRecord(ctx, request, isPending, &existing, keyAssignment{recordType, account, proven.index, key})
 	}
 	result, err := w.sendTransfer(ctx, request)
 	if err != nil {
@@ -124,32 +124,56 @@ func (w *Wallet) createKeyRecord(ctx context.Context, recordType payment.KeyReco
 	return result, checkKeyRecord(&created)
 }
 
+// keyAssignment is the content of a key record.
+type keyAssignment struct {
+	recordType   payment.KeyRecordType
+	account      payment.Address
+	accountIndex uint32
+	key          payment.Address
+}
+
 // resumeKeyRecord succeeds for a record that exists only if it resolves the unknown outcome of an earlier call, and the record has no successor.
-func (w *Wallet) resumeKeyRecord(ctx context.Context, request payment.Request, isPending bool, existing *Account, recordType payment.KeyRecordType, key payment.Address) (Result, error) {
+func (w *Wallet) resumeKeyRecord(ctx context.Context, request payment.Request, isPending bool, existing *Account, assignment keyAssignment) (Result, error) {
 	if isPending {
 		sendContext, cancel := context.WithTimeout(ctx, forgottenOutcomeTimeout)
 		defer cancel()
-		if result, err := w.sendTransfer(sendContext, request); err == nil && w.isLatestRecord(ctx, recordType, key, &result) {
+		if result, err := w.sendTransfer(sendContext, request); err == nil && w.isLatestRecord(ctx, assignment, &result) {
 			return result, checkKeyRecord(existing)
 		}
 	}
 	return Result{}, cmp.Or(checkKeyRecord(existing), ErrKeyRecorded)
 }
 
-// isLatestRecord reports whether the account that can replace the record of result has made no other payment. That is this wallet's
-// account for a signer, and key for a recovery account. Even an earlier payment can have named a successor, which R26 applies two epochs later.
-func (w *Wallet) isLatestRecord(ctx context.Context, recordType payment.KeyRecordType, key payment.Address, result *Result) bool {
+// isLatestRecord reports whether no account can have replaced the record of result. A recovery account that it names must have made no payment,
+// and the one that has paid for it no other: even an earlier payment can have named a successor, which R26 applies two epochs later.
+func (w *Wallet) isLatestRecord(ctx context.Context, assignment keyAssignment, result *Result) bool {
 	c := w.config.Client
-	if recordType != payment.RecordSigner {
-		recovery, err := c.readAccountOrAbsence(ctx, key, result.Epoch)
-		return err == nil && recovery.NextSequence == 0
+	if assignment.recordType != payment.RecordSigner {
+		if recovery, err := c.readAccountOrAbsence(ctx, assignment.key, result.Epoch); err != nil || recovery.NextSequence != 0 {
+			return false
+		}
+	}
+	if assignment.recordType == payment.RecordFirstRecovery {
+		return true
 	}
 	proof, err := c.FetchReceipt(ctx, result.PaymentID)
 	if err != nil || proof.Sequence == nil || *proof.Sequence != 0 {
 		return false
 	}
-	recovery, err := c.readExistingAccount(ctx, w.GetAddress(), proof.Epoch)
-	return err == nil && recovery.NextSequence == 1
+	payer, err := c.readExistingAccount(ctx, w.GetAddress(), proof.Epoch)
+	return err == nil && payer.NextSequence == 1 && w.isLastSuccessor(ctx, assignment, proof.Epoch)
+}
+
+// isLastSuccessor reports whether the predecessor of the wallet's account has named no further one, given that the account had the authority in epoch.
+// A predecessor keeps its own for one epoch after the record, and snapshot epoch-2 holds that epoch if the record is in the snapshot before.
+func (w *Wallet) isLastSuccessor(ctx context.Context, assignment keyAssignment, epoch uint64) bool {
+	c := w.config.Client
+	record, err := c.readAccountOrAbsence(ctx, payment.ComputeKeyRecord(payment.RecordNextRecovery, assignment.account, assignment.accountIndex, w.GetAddress()), epoch)
+	if err != nil || !record.IsVerified { // The first recovery account has no predecessor.
+		return err == nil
+	}
+	header, err := c.fetchHeader(ctx, new(epoch-3))
+	return err == nil && record.index < header.AccountCount
 }
 
 func checkKeyRecord(record *Account) error {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/genesis"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -73,12 +72,51 @@ func TestRepeatedReplacementFailsAfterAnEarlierHandover(t *testing.T) {
 	})
 }
 
-// The previous recovery account has named the payer and then another account, within two epochs.
-func TestRepeatedReplacementFailsAfterAHandoverByThePredecessor(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB1873", "succeeds for a replaced key") {
-		return
+// nameSuccessor creates the record that makes payerKey the next recovery account of the operator, and then lets epochCount epochs pass.
+func (f *reserveFixture) nameSuccessor(epochCount time.Duration) {
+	operator := requireValue(f.newClient(f.t, f.serveGateway).GetAccount(f.t.Context(), f.reserve.Operator))
+	request := payment.Request{
+		Payee:  payment.ComputeKeyRecord(payment.RecordNextRecovery, f.reserve.Operator, operator.index, payerKey.GetAddress()),
+		Amount: f.minFirstDeposit, ExpiresAt: uint64(time.Now().Add(time.Minute).Unix()), LastEpoch: f.getOpenEpoch() + 10,
 	}
-	runWithReserve(t, func(_ *testing.T, f *reserveFixture) { f.requireResumptionFailsAfterSuccessor() })
+	signed, _ := transportKey.Sign(f.GetID(), request.NewRangedPayment())
+	require.Empty(f.t, f.executePayment(signed.Payment))
+	time.Sleep(epochCount * fakeEpochDuration)
+}
+
+// KB1873. The previous recovery account has named the payer, and can have named another account in the next epoch.
+func TestRepeatedReplacementFailsAfterAHandoverByThePredecessor(t *testing.T) {
+	runWithReserve(t, func(_ *testing.T, f *reserveFixture) {
+		f.nameSuccessor(2)
+		f.requireResumptionFailsAfterSuccessor()
+	})
+}
+
+func TestRepeatedReplacementOfAnEstablishedSuccessorSucceeds(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.nameSuccessor(3)
+		require.ErrorAs(t, f.replaceKey(f.losePayments(payment.KindTransfer, true)), new(*OutcomeUnknownError))
+		require.NoError(t, f.replaceKey())
+	})
+}
+
+// KB1873
+func TestRepeatedHandoverSucceedsOnlyWithoutASecondSuccessor(t *testing.T) {
+	for hasSecondSuccessor, expectedError := range map[bool]error{false: nil, true: ErrKeyRecorded} {
+		runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+			setRecovery := func(name string, recovery payment.Address, gateways ...http.HandlerFunc) (err error) {
+				f.runWallet(name, time.Minute, gateways, func(wallet *Wallet) {
+					_, err = wallet.SetRecoveryAccount(limitTime(t, time.Minute), f.reserve.Operator, recovery)
+				})
+				return err
+			}
+			require.ErrorAs(t, setRecovery("reserve", shop, f.losePayments(payment.KindTransfer, true)), new(*OutcomeUnknownError))
+			if hasSecondSuccessor {
+				require.NoError(t, setRecovery("other", payment.NewKey([32]byte{9}).GetAddress()))
+			}
+			require.ErrorIs(t, setRecovery("reserve", shop), expectedError)
+		})
+	}
 }
 
 // KB1825. The recovery account can have named a successor once it has made a payment.

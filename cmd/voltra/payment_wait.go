@@ -91,7 +91,10 @@ type waitPrinter struct {
 
 func (p *waitPrinter) waitForSale(session clientSession, sale client.Sale, shouldFollow bool) error {
 	if shouldFollow {
-		return session.WatchPayments(session.ctx, sale, func(received client.ReceivedPayment) { p.printReceived(session, received) })
+		return session.WatchPayments(session.ctx, sale, func(received client.ReceivedPayment) {
+			p.printPayments(received)
+			p.flags.locateOpenSale(session, received.PaymentID).markWatched(p.command)
+		})
 	}
 	received, err := session.WaitForPayments(session.ctx, sale)
 	if err == nil {
@@ -116,7 +119,15 @@ func (p *waitPrinter) printUnmatched(received client.ReceivedPayment) {
 	printRemark(p.command, map[string]receivedReport{"unmatched": report}, "unmatched, so it does not pay this sale: "+text)
 }
 
+// printReceived also ends the open sales of the payments.
 func (p *waitPrinter) printReceived(session clientSession, payments ...client.ReceivedPayment) {
+	p.printPayments(payments...)
+	for _, received := range payments {
+		p.flags.locateOpenSale(session, received.PaymentID).removeFile(p.command)
+	}
+}
+
+func (p *waitPrinter) printPayments(payments ...client.ReceivedPayment) {
 	result := struct {
 		Payments   []receivedReport `json:"payments"`
 		Unmatched  []receivedReport `json:"unmatched,omitempty"`
@@ -136,7 +147,4 @@ func (p *waitPrinter) printReceived(session clientSession, payments ...client.Re
 		}
 	}
 	printResult(p.command, result, strings.Join(append(texts, "not proven complete: the request can have further payments"), "\n"))
-	for _, received := range payments {
-		p.flags.locateOpenSale(session, received.PaymentID).removeFile(p.command)
-	}
 }

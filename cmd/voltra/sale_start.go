@@ -80,7 +80,11 @@ type openSale struct {
 	path string // empty if the user has no configuration directory
 	// isStored means that the file exists, and isCreated that this command has written it.
 	isStored, isCreated bool
+	// isWatched means that 'payment wait --follow' has reported the payment, and has added watchedSuffix to path.
+	isWatched bool
 }
+
+const watchedSuffix = ".watched"
 
 func (f *clientFlags) locateOpenSale(session clientSession, id payment.ID) *openSale {
 	network := session.network.GetID()
@@ -89,6 +93,9 @@ func (f *clientFlags) locateOpenSale(session clientSession, id payment.ID) *open
 		return &openSale{}
 	}
 	path := filepath.Join(filepath.Dir(statePath), id.String()+".sale")
+	if _, err = os.Lstat(path + watchedSuffix); err == nil {
+		return &openSale{path: path + watchedSuffix, isStored: true, isWatched: true}
+	}
 	_, err = os.Lstat(path)
 	return &openSale{path: path, isStored: err == nil}
 }
@@ -115,6 +122,7 @@ func (o *openSale) resumeOrBegin(command *cobra.Command, session clientSession, 
 // reportOutcome is printOutcome. It then removes the file, unless the payment can still pay that sale.
 func (o *openSale) reportOutcome(command *cobra.Command, signed *payment.Signed, result client.Result, err error, start time.Time) error {
 	_, isUnknown := errors.AsType[*client.OutcomeUnknownError](err)
+	result.IsRepeat = result.IsRepeat || o.isWatched && err == nil
 	err = printOutcome(command, signed, result, err, start)
 	if o.isStored && result.Evidence != "" || o.isCreated && !isUnknown {
 		o.removeFile(command)
@@ -122,7 +130,17 @@ func (o *openSale) reportOutcome(command *cobra.Command, signed *payment.Signed,
 	return err
 }
 
-// removeFile ends the sale. Every command calls it after it has reported the payment as paid.
+// markWatched keeps the sale open, because a watcher can be a display beside the till. It can also be the till, so the next report has the mark of a repeat.
+func (o *openSale) markWatched(command *cobra.Command) {
+	if !o.isStored || o.isWatched {
+		return
+	}
+	if err := os.Rename(o.path, o.path+watchedSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		command.PrintErrf("warning: --new-sale can accept this payment again without the mark of a repeat: %v\n", err)
+	}
+}
+
+// removeFile ends the sale. Every command but a watcher calls it after it has reported the payment as paid.
 func (o *openSale) removeFile(command *cobra.Command) {
 	if !o.isStored {
 		return

@@ -17,7 +17,6 @@ import (
 
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/devnet"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -119,19 +118,17 @@ func TestStoredStartAcceptsNoPaymentThatAnotherCommandHasReported(t *testing.T) 
 	}
 }
 
+// KB1779.
 func TestWatcherLeavesTheStoredStartOfASubmission(t *testing.T) {
-	t.Setenv(runMainVariable, "")
-	if knownbug.ExpectFailure(t, "KB1779", "before this sale began") {
-		return
-	}
-	t.Setenv(runMainVariable, "1")
+	t.Parallel()
 	f := startTillFixture(t, 0)
 	request := payment.Request{Payee: f.fields.Payee, Amount: f.fields.Amount, Reference: f.fields.Reference, IsReusable: true}
 	watch := []string{"wait", request.FormatURI(), "--sale-file", f.getPath("watcher.json"), "--follow", "--timeout"}
 	f.runTillCommand(append(watch, "1ms")...)
 	f.loseOutcome(0, "--new-sale")
 	require.Eventually(t, func() bool { return strings.Contains(f.runTillCommand(append(watch, "2s")...).stdout, "final") }, time.Minute, time.Millisecond)
-	f.requireTillExit(cli.ExitSuccess, "submit", "--new-sale")
+	require.Contains(t, f.requireTillExit(cli.ExitSuccess, "submit", "--new-sale", "--json").stdout, `"repeat": true`)
+	require.Contains(t, f.requireTillExit(cli.ExitVerificationFailed, "submit", "--new-sale").stderr, "before this sale began")
 }
 
 // KB1504.

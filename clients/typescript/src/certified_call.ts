@@ -81,6 +81,10 @@ export class CertifiedCall {
     });
   }
 
+  readHeader(number: number): Promise<Header> {
+    return this.#createReader().getHeader(number);
+  }
+
   readLatestHeader(): Promise<Header> {
     return this.#repeatRead(() => this.#createReader().getHeader());
   }

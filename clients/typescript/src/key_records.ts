@@ -58,14 +58,18 @@ async function sendTransfer(call: CertifiedCall, wallet: Wallet, request: Paymen
 }
 
 /**
- * Reports whether the account that can replace the record of result has made no other payment. That is the account
- * of wallet for a signer, and key for a recovery account. Even an earlier payment can have named a successor, which R26 applies two epochs later.
+ * Reports whether no account can have replaced the record of result. A recovery account that it names must have made no payment, and the one that has
+ * paid for it no other: even an earlier payment can have named a successor, which R26 applies two epochs later. payerRecord names the payer as a successor.
  */
-async function isLatestRecord(call: CertifiedCall, wallet: Wallet, type: number, key: string, { paymentId, epoch }: Result): Promise<boolean> {
-  if (type !== KEY_RECORD_TYPES.signer) return (await call.readAccountOrAbsence(key, epoch)).nextSequence === 0n;
+async function isLatestRecord(call: CertifiedCall, wallet: Wallet, type: number, key: string, payerRecord: string, { paymentId, epoch }: Result): Promise<boolean> {
+  if (type !== KEY_RECORD_TYPES.signer && (await call.readAccountOrAbsence(key, epoch)).nextSequence !== 0n) return false;
+  if (type === KEY_RECORD_TYPES.firstRecovery) return true;
   const { ranking, networkCheck, updater } = call.context;
   const verdict = await runWithTimeout(DEFAULT_TIMEOUT_MILLIS, call.signal, (signal) => queryReceipt(ranking.gateways, networkCheck, updater, paymentId, signal));
-  return "receipt" in verdict && BigInt(verdict.receipt.sequence!) === 0n && (await call.readExistingAccount(wallet.address, verdict.receipt.epoch)).nextSequence === 1n;
+  if (!("receipt" in verdict) || BigInt(verdict.receipt.sequence!) !== 0n || (await call.readExistingAccount(wallet.address, verdict.receipt.epoch)).nextSequence !== 1n) return false;
+  // The payer's predecessor, if there is one, can name a second successor in the epoch after that record.
+  const { index } = await call.readAccountOrAbsence(payerRecord, verdict.receipt.epoch);
+  return index === undefined || index < (await call.readHeader(verdict.receipt.epoch - 3)).accountCount;
 }
 
 export async function createKeyRecord(call: CertifiedCall, wallet: Wallet, type: number, account: string, key: string): Promise<Result> {
@@ -78,7 +82,8 @@ export async function createKeyRecord(call: CertifiedCall, wallet: Wallet, type:
   if (existing.isVerified) {
     const resumed = isPending && (await sendTransfer(call, wallet, request, DEFAULT_TIMEOUT_MILLIS).catch(() => undefined));
     checkKeyRecord(existing);
-    if (resumed && (await isLatestRecord(call, wallet, type, key, resumed).catch(() => false))) return resumed;
+    const payerRecord = await computeKeyRecord(KEY_RECORD_TYPES.nextRecovery, account, index, wallet.address);
+    if (resumed && (await isLatestRecord(call, wallet, type, key, payerRecord, resumed).catch(() => false))) return resumed;
     throw new KeyRecordedError(`the ledger has already recorded the key ${key} for account ${account}; it is in effect unless a later one has replaced it`);
   }
   const result = await sendTransfer(call, wallet, request);

@@ -2,7 +2,8 @@ import assert from "node:assert/strict";
 import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import * as voltra from "../dist/index.js";
-import { attestOutcome, buildReceipt, network as baseNetwork, proveAccounts, startGateways } from "./fixture.js";
+import { KEY_RECORD_TYPES, computeKeyRecord } from "../dist/key_records.js";
+import { attestOutcome, buildReceipt, certifyHeader, network as baseNetwork, proveAccounts, startGateways } from "./fixture.js";
 import { createStorage } from "./memory_storage.js";
 
 const [account, recovery, successor] = await Promise.all([1, 2, 3].map(voltra.Key.deriveTestWallet));
@@ -16,6 +17,11 @@ async function openRecoveryWallet(context, mode) {
     if (url.pathname.endsWith("/status")) return { network_id: network.id };
     if (url.pathname.includes("/sales/")) return { payments: [] };
     if (url.pathname.endsWith("/receipt")) return buildReceipt(url.pathname.split("/").at(-2), gateway.receiptSequence);
+    if (url.pathname.includes("/checkpoints/4/")) {
+      const template = Buffer.alloc(181, 1);
+      template.writeUInt32BE(gateway.earlierAccountCount, 161);
+      return certifyHeader({ template: template.toString("base64"), number: 4 });
+    }
     if (request.method === "GET") return url.pathname.endsWith("/proof") ? proveAccounts(accounts)(url) : { balance: "1000", next_sequence: "0" };
     const body = await json(request);
     const signed = voltra.parsePayment(JSON.stringify({ signature: "00".repeat(64), ...(body.payment ?? body) }));
@@ -63,6 +69,18 @@ test("KB1872: a repeated replacement fails after an earlier payment of the recov
   gateway.mode = "correct";
   await assert.rejects(wallet.replaceKey(account.address, successor.publicKey), voltra.KeyRecordedError);
 });
+
+for (const isRecordRecent of [true, false]) {
+  test(`KB1873: a repeated replacement by a successor ${isRecordRecent ? "fails two" : "succeeds three"} epochs after its record`, async (context) => {
+    const { gateway, wallet, accounts } = await openRecoveryWallet(context, "loses answers");
+    accounts.push([await computeKeyRecord(KEY_RECORD_TYPES.nextRecovery, account.address, 0, recovery.address), 100n, 0n]);
+    gateway.earlierAccountCount = isRecordRecent ? 2 : 3;
+    await interruptReplacement(wallet, gateway);
+    gateway.mode = "correct";
+    const repeated = wallet.replaceKey(account.address, successor.publicKey);
+    await (isRecordRecent ? assert.rejects(repeated, voltra.KeyRecordedError) : repeated);
+  });
+}
 
 test("a key is replaced after a cancelled payment", async (context) => {
   const { gateway, wallet } = await openRecoveryWallet(context, "loses requests");
