@@ -33,11 +33,13 @@ type hearingState struct {
 	// sentAt is the latest time before which a received status was not sent.
 	sentAt  time.Duration
 	silence snow.Silence // the latest
+	loss    lossState
 }
 
 // startHearing treats the time before the start as a silence.
 func (m *Monitor) startHearing() {
 	m.hearing = hearingState{arrivalTimes: make([]time.Duration, len(m.config.Members.Validators)), silence: snow.Silence{Start: beforeStart, End: ContactTimeout}}
+	m.hearing.loss.members = make([]completeStatus, len(m.config.Members.Validators))
 	m.config.Voter.RecordSilence(m.hearing.silence)
 }
 
@@ -51,10 +53,7 @@ func (m *Monitor) detectSilence(now time.Time) {
 	if elapsed-state.heardAt <= maxStatusInterval || parameters.Alpha == 1 {
 		return
 	}
-	members := m.config.Leases.GetSample(m.listLiveEpochs()[1]).Members
-	m.contact.advanceTime(&state.heardAt, min(parameters.SampleSize-parameters.Alpha+1, parameters.Alpha-1), len(members), func(index int) time.Duration {
-		return state.arrivalTimes[members[index]]
-	})
+	m.advanceHeardTime(&state.heardAt, func(member protocol.ValidatorIndex) time.Duration { return state.arrivalTimes[member] })
 	if elapsed-state.heardAt > maxStatusInterval {
 		// Two silences are one unless the first has been covered in between.
 		if state.heardAt > state.silence.End && (m.freshness.coveredTime >= state.silence.End || state.heardAt-state.silence.End > silenceCatchUpTime) {
@@ -65,8 +64,15 @@ func (m *Monitor) detectSilence(now time.Time) {
 	}
 }
 
+// advanceHeardTime raises heardAt to a time that getTime reaches for more members than alpha leaves out.
+func (m *Monitor) advanceHeardTime(heardAt *time.Duration, getTime func(protocol.ValidatorIndex) time.Duration) {
+	parameters, members := &m.config.Members.Parameters, m.config.Leases.GetSample(m.listLiveEpochs()[1]).Members
+	m.contact.advanceTime(heardAt, min(parameters.SampleSize-parameters.Alpha+1, parameters.Alpha-1), len(members), func(index int) time.Duration { return getTime(members[index]) })
+}
+
 // tickHearing follows updateFreshness.
 func (m *Monitor) tickHearing(now time.Time) {
+	m.detectLoss(now)
 	if m.detectSilence(now); !m.env.GetPermissions().CanVote {
 		m.config.Voter.RecordSilence(m.hearing.silence)
 	}
@@ -80,6 +86,7 @@ func (m *Monitor) recordHearing(now time.Time, from protocol.ValidatorIndex, hea
 		return
 	}
 	m.detectSilence(now)
+	m.recordCompleteness(now, from, header)
 	state, member, elapsed := &m.hearing, &m.freshness.members[from], now.Sub(m.contact.origin)
 	sentAt, previousArrival := elapsed, state.arrivalTimes[from]
 	if member.anchorTime != 0 {
@@ -90,16 +97,17 @@ func (m *Monitor) recordHearing(now time.Time, from protocol.ValidatorIndex, hea
 		state.silence.Start = max(start, min(sentAt+statusAgeTolerance, state.silence.End))
 	}
 	state.arrivalTimes[from], state.sentAt = elapsed, max(state.sentAt, sentAt)
+	m.config.Voter.RecordStatusTime(state.sentAt + statusAgeTolerance)
 }
 
 // EstimateFinalAge returns how long a payment of epoch that this validator makes final now can have been final at others.
 func (m *Monitor) EstimateFinalAge(epoch uint64) time.Duration {
-	isDeciding, spansSilence := m.config.Voter.DescribeDecision()
+	isDeciding, spansSilence, bound := m.config.Voter.DescribeDecision()
 	if !isDeciding || m.config.Members.Parameters.Alpha == 1 {
 		return 0
 	}
 	now, header := m.env.GetTime(), m.env.GetHeader()
-	finalTime := m.hearing.sentAt + statusAgeTolerance
+	finalTime := min(m.hearing.sentAt+statusAgeTolerance, bound)
 	if spansSilence {
 		finalTime = m.hearing.silence.Start
 	}
@@ -112,11 +120,13 @@ func (m *Monitor) EstimateFinalAge(epoch uint64) time.Duration {
 	return min(max(now.Sub(m.contact.origin)-finalTime, 0), maxAge)
 }
 
-// MeasureSilenceAge returns the time since the start of the silence during which the next checkpoint can have formed, or 0 if there is none.
-func (m *Monitor) MeasureSilenceAge() time.Duration {
-	silence, elapsed := m.hearing.silence, m.env.GetTime().Sub(m.contact.origin)
-	if elapsed-silence.End > silenceCatchUpTime && !m.IsBehind() {
-		return 0
+// MeasureSilenceAge returns the time since the start of the silence or the loss during which the next checkpoint can have formed, or 0 if there is none.
+func (m *Monitor) MeasureSilenceAge() (age time.Duration) {
+	elapsed := m.env.GetTime().Sub(m.contact.origin)
+	for _, period := range [...]snow.Silence{m.hearing.silence, m.hearing.loss.period} {
+		if period != (snow.Silence{}) && (elapsed-period.End <= silenceCatchUpTime || m.IsBehind()) {
+			age = max(age, elapsed-period.Start)
+		}
 	}
-	return elapsed - silence.Start
+	return age
 }

@@ -73,9 +73,7 @@ func (m *Monitor) recordStatusTime(now time.Time, from protocol.ValidatorIndex, 
 	}
 	sentAt := min(member.getEarliestTime(header.ClockMillis), now.Sub(m.contact.origin))
 	m.recordStatusAge(member, header, sentAt, now.Sub(m.contact.origin))
-	// Other statuses than a refresh omit what an earlier one has repeated.
-	isComplete := header.IsRefresh || header.ClockMillis-member.knownMillis <= uint32(header.RepeatMillis)
-	if isComplete && sentAt > member.knownUntil && m.holdsCheckpointsOf(header) {
+	if followsWithoutGap(header, member.knownMillis) && sentAt > member.knownUntil && m.holdsCheckpointsOf(header) {
 		member.knownUntil, member.knownMillis, m.freshness.hasUpdates = sentAt, header.ClockMillis, true
 	}
 }

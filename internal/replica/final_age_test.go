@@ -7,9 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/finality"
+	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
 )
 
 // recordFinalTimes returns the time that each validator gives spend, once it is final there by rounds.
@@ -131,11 +134,8 @@ func TestPaymentThatBecameFinalBeforeVotingResumedIsNotDatedLater(t *testing.T) 
 	}
 }
 
-// Validator 4 receives only statuses for 1 s, so it detects no silence, and gets the batch afterwards.
+// KB1826. Validator 4 receives only statuses for 1 s, so it detects no silence, and gets the batch afterwards.
 func TestPaymentOfALateBatchIsNotDatedByItsArrival(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB1826", "after validator 0") {
-		return
-	}
 	runWithEachPhase(t, func(n *testNetwork, spend *lane.Payment, times map[int]time.Time) {
 		n.isLost = func(next delivery) bool {
 			return next.to == 4 && next.from != next.to && wire.Kind(next.payload[0]) != wire.KindStatus
@@ -146,5 +146,76 @@ func TestPaymentOfALateBatchIsNotDatedByItsArrival(t *testing.T) {
 		n.isLost = nil
 		n.runFor(3 * time.Second)
 		require.False(t, times[4].After(times[0].Add(600*time.Millisecond)), "%v after validator 0", times[4].Sub(times[0]))
+	})
+}
+
+// KB1826. During a stream of payments, validator 4 receives statuses every 400 ms, which prevent a silence, and no refresh.
+func TestCheckpointUnderHeavyLossCountsAsMissed(t *testing.T) {
+	n, step := startTestNetwork(t, 5, 3), uint64(0)
+	n.runFor(2 * time.Second)
+	require.Zero(t, n.replicas[4].reads.MeasureSilenceAge())
+	n.isLost = func(next delivery) bool {
+		status, err := snow.DecodeStatus(next.payload)
+		return next.to == 4 && next.from != next.to && (step%8 != 7 || err != nil || status.IsRefresh)
+	}
+	for key := payment.NewKey(genesis.DeriveTestWalletSeed(1)); step < 30; step++ {
+		signed, _ := key.Sign(n.genesis.NetworkID, payment.Payment{Sequence: step, Payee: getTestAccounts().GetKey(0), Amount: 1, ExpiresAt: uint64(n.now.Add(time.Minute).Unix())})
+		n.submitPayment(0, new(lane.NewPayment(n.genesis.NetworkID, &signed)))
+		n.runFor(50 * time.Millisecond)
+	}
+	require.Greater(t, n.replicas[4].reads.MeasureSilenceAge(), time.Second, "age of the payments of the next checkpoint")
+}
+
+// A validator lacks the batch of a final payment. As a batcher, it gives the payment a second entry, for which the others vote.
+func TestSecondEntryDatesNoPaymentLater(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1826", "after validator 0") {
+		return
+	}
+	for lagging := 1; lagging < 5; lagging++ {
+		runWithEachPhase(t, func(n *testNetwork, spend *lane.Payment, times map[int]time.Time) {
+			n.isLost = func(next delivery) bool {
+				return int(next.to) == lagging && next.from != next.to && wire.Kind(next.payload[0]) != wire.KindStatus
+			}
+			n.submitPayment(0, spend)
+			n.waitUntil("a final payment", func() bool { return !times[0].IsZero() })
+			n.runFor(700 * time.Millisecond)
+			n.submitPayment(lagging, spend)
+			n.runFor(time.Second)
+			require.False(t, times[lagging].After(times[0].Add(600*time.Millisecond)), "%v after validator 0", times[lagging].Sub(times[0]))
+		})
+	}
+}
+
+// Validator 4 still sends its forward during the cut, and cannot tell the payment from an earlier one.
+func TestNewPaymentDuringACutIsNotDatedBeforeItsSubmission(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1506", "before the submission") {
+		return
+	}
+	runWithEachPhase(t, func(n *testNetwork, spend *lane.Payment, times map[int]time.Time) {
+		n.isLost = func(next delivery) bool { return next.to == 4 && next.from != next.to }
+		n.runFor(300 * time.Millisecond)
+		submissionTime := n.now
+		n.submitPayment(4, spend)
+		n.runFor(600 * time.Millisecond)
+		n.isLost = nil
+		n.runFor(time.Second)
+		require.False(t, times[4].Before(submissionTime) && !times[4].IsZero(), "%v before the submission", submissionTime.Sub(times[4]))
+	})
+}
+
+func TestPaymentThatBecameFinalDuringAShortCutIsDatedBeforeALaterSubmission(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1506", "after the second submission") {
+		return
+	}
+	runWithEachPhase(t, func(n *testNetwork, spend *lane.Payment, times map[int]time.Time) {
+		n.isLost = func(next delivery) bool { return next.to == 4 && next.from != next.to }
+		n.submitPayment(0, spend)
+		n.waitUntil("a final payment", func() bool { return !times[0].IsZero() })
+		n.runFor(25 * time.Millisecond)
+		submissionTime := n.now
+		n.submitPayment(4, spend)
+		n.isLost = nil
+		n.runFor(time.Second)
+		require.False(t, times[4].After(submissionTime), "%v after the second submission", times[4].Sub(submissionTime))
 	})
 }

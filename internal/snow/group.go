@@ -105,7 +105,10 @@ func (v *Voter) countRuns(chain *laneState, positions []uint16, claims *boundCla
 				entryCount += batch.answers.patterns[number-1].countExceptions()
 			}
 			awaitsVotes := batch.spansSilence && !v.isSeenInVoting(batch) // Votes from before the silence show nothing.
-			countClaim(batch, positions, min(next.confidence, limit), number)
+			previousTally := batch.tally
+			if countClaim(batch, positions, min(next.confidence, limit), number); next.hasExceptions || batch.tally != previousTally && v.isSeenInVoting(batch) {
+				batch.decisionBound = max(batch.decisionBound, v.statusTime)
+			}
 			if awaitsVotes && v.isSeenInVoting(batch) {
 				batch.spansSilence = false
 			}

@@ -12,6 +12,12 @@ import (
 //
 // A batcher that has shared the silence can give such a payment a second entry, for which the others do vote. So its batch is
 // decided only after the first entries have arrived. That is a delay like a late status, and no rule depends on it.
+//
+// Heavy loss lets some statuses through, and so is no silence. Each batch therefore also has a bound: the time of the latest status that has shown
+// progress of the others' votes on it. Until there is one, the bound follows the covered time at its arrival, before which nobody had decided it.
+
+// maxCoverageLag is how far the covered time is behind in an idle network without faults.
+const maxCoverageLag = 600 * time.Millisecond
 
 // Silence is a period in which too few statuses have arrived to decide an entry, on the clock of the covered time.
 // Start is negative for the time before this validator's start.
@@ -31,6 +37,9 @@ func (v *Voter) RecordSilence(silence Silence) {
 		}
 	}
 }
+
+// RecordStatusTime takes a time by which the latest status of another member was sent.
+func (v *Voter) RecordStatusTime(sentBy time.Duration) { v.statusTime = sentBy }
 
 // ReleaseDecisions ends the wait for the batches of the silence after the next Step, which decides those.
 func (v *Voter) ReleaseDecisions() { v.heldUntilTick = min(v.heldUntilTick, v.tick+2) }
@@ -59,6 +68,10 @@ func (v *Voter) reportDecided(batch *batchState, index int) {
 }
 
 // DescribeDecision reports whether a call of Config.OnDecided runs, and whether others can have decided its entry during the latest silence.
-func (v *Voter) DescribeDecision() (isDeciding, spansSilence bool) {
-	return v.decidingBatch != nil, v.decidingBatch != nil && v.decidingBatch.spansSilence
+// Otherwise they have not decided it long before bound.
+func (v *Voter) DescribeDecision() (isDeciding, spansSilence bool, bound time.Duration) {
+	if v.decidingBatch == nil {
+		return false, false, 0
+	}
+	return true, v.decidingBatch.spansSilence, v.decidingBatch.decisionBound
 }
