@@ -76,7 +76,7 @@ func (m *Monitor) tickHearing(now time.Time) {
 	if m.detectSilence(now); !m.env.GetPermissions().CanVote {
 		m.config.Voter.RecordSilence(m.hearing.silence)
 	}
-	if end := m.hearing.silence.End; m.freshness.coveredTime >= end || now.Sub(m.contact.origin)-end > silenceCatchUpTime {
+	if m.config.Voter.UpdateCatchUp() || now.Sub(m.contact.origin)-m.hearing.silence.End > silenceCatchUpTime {
 		m.config.Voter.ReleaseDecisions()
 	}
 }

@@ -56,6 +56,27 @@ func TestPaymentThatBecameFinalDuringACutIsDatedBeforeALaterSubmission(t *testin
 	}
 }
 
+// KB1980. After a cut, the statuses arrive at once, and the missed batch only after batchDelay. The validator gives the payment a second entry meanwhile.
+func TestSecondEntryAfterACutDatesNoPaymentLater(t *testing.T) {
+	for _, batchDelay := range []time.Duration{300 * time.Millisecond, 1500 * time.Millisecond} {
+		for cut := 1; cut < 5; cut++ {
+			runWithEachPhase(t, func(n *testNetwork, spend *lane.Payment, times map[int]time.Time) {
+				n.isLost = func(next delivery) bool { return int(next.to) == cut && next.from != next.to }
+				n.submitPayment(0, spend)
+				n.runFor(700 * time.Millisecond)
+				n.isLost = func(next delivery) bool {
+					return int(next.to) == cut && next.from != next.to && wire.Kind(next.payload[0]) != wire.KindStatus
+				}
+				n.submitPayment(cut, spend)
+				n.runFor(batchDelay)
+				n.isLost = nil
+				n.runFor(time.Second)
+				require.False(t, times[cut].After(times[0]), "validator %d: %v after validator 0", cut, times[cut].Sub(times[0]))
+			})
+		}
+	}
+}
+
 const maxRefreshAge = 450 * time.Millisecond
 
 // KB1506.

@@ -2,6 +2,7 @@ package snow
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/lane"
@@ -12,6 +13,7 @@ import (
 //
 // A batcher that has shared the silence can give such a payment a second entry, for which the others do vote. So its batch is
 // decided only after the first entries have arrived. That is a delay like a late status, and no rule depends on it.
+// If the delay ends first, that batch counts as one of the silence.
 //
 // Heavy loss lets some statuses through, and so is no silence. Each batch therefore also has a bound: the time of the latest status that has shown
 // progress of the others' votes on it. Until there is one, the bound follows the covered time at its arrival, before which nobody had decided it.
@@ -25,7 +27,7 @@ type Silence struct{ Start, End time.Duration }
 
 // RecordSilence marks the open batches, and those that arrive until the covered time reaches the end of silence.
 func (v *Voter) RecordSilence(silence Silence) {
-	if v.silence = silence; silence.Start >= 0 {
+	if v.silence, v.lacksDecisions = silence, true; silence.Start >= 0 {
 		v.heldUntilTick = math.MaxInt
 	}
 	for _, epoch := range v.epochs {
@@ -40,6 +42,14 @@ func (v *Voter) RecordSilence(silence Silence) {
 
 // RecordStatusTime takes a time by which the latest status of another member was sent.
 func (v *Voter) RecordStatusTime(sentBy time.Duration) { v.statusTime = sentBy }
+
+// UpdateCatchUp reports whether this validator holds and has closed every batch that others can have decided during the latest silence.
+func (v *Voter) UpdateCatchUp() (hasCaughtUp bool) {
+	isMissed := func(batch *batchState) bool { return batch.spansSilence && !v.isClosed(batch) }
+	v.lacksDecisions = v.lacksDecisions &&
+		(v.coveredTime < v.silence.End || slices.ContainsFunc(v.epochs[0].batches, isMissed) || slices.ContainsFunc(v.epochs[1].batches, isMissed))
+	return !v.lacksDecisions
+}
 
 // ReleaseDecisions ends the wait for the batches of the silence after the next Step, which decides those.
 func (v *Voter) ReleaseDecisions() { v.heldUntilTick = min(v.heldUntilTick, v.tick+2) }
@@ -70,8 +80,9 @@ func (v *Voter) reportDecided(batch *batchState, index int) {
 // DescribeDecision reports whether a call of Config.OnDecided runs, and whether others can have decided its entry during the latest silence.
 // Otherwise they have not decided it long before bound.
 func (v *Voter) DescribeDecision() (isDeciding, spansSilence bool, bound time.Duration) {
-	if v.decidingBatch == nil {
+	batch := v.decidingBatch
+	if batch == nil {
 		return false, false, 0
 	}
-	return true, v.decidingBatch.spansSilence, v.decidingBatch.decisionBound
+	return true, batch.spansSilence || batch.canRepeatEntries && v.lacksDecisions, batch.decisionBound
 }

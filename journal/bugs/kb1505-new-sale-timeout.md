@@ -15,7 +15,6 @@ At first only the first two did. A model tester then let one payment pay a wait 
 
 **Cost.** One small file for each open sale. A till that resolves an unknown outcome otherwise, as from a statement or on another host, keeps the file, and accepts that payment once more. Without a writable directory, the command prints the start in a warning.
 
-**Open (KB1779).** A model tester showed that a watcher with `--follow` deletes the start too, so the till's repetition exits with 5. The command cannot know whether its report ends a sale. Keeping the file would let one payment pay two sales.
-The expected failure is `TestWatcherLeavesTheStoredStartOfASubmission`.
+A watcher leaves the file ([KB1779](kb1779-watcher-ends-a-sale.md)).
 
 **Tests.** `TestRepeatedSubmissionResumesItsNewSaleUntilTheOutcomeIsReported`, `TestStoredStartAcceptsNoPaymentThatAnotherCommandHasReported`.

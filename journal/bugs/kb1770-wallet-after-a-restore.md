@@ -11,6 +11,9 @@ It then fills the gap below any pending payment ([KB1837](kb1837-many-lost-spend
 
 **Cost.** One account proof when gateways lag behind the file.
 
-**Limit.** After a restore from an older backup, the wallet recovers only once the network has passed the last epoch that the file knows. The file still shows a lost payment as final.
+**An older backup.** The wallet waited until the chain had passed the last epoch that the file knew. A current checkpoint now limits those epochs to 32 after it. If the file has verified a checkpoint beyond that, it recovers at once.
 
-**Tests.** `TestFirstPurchaseAfterARestoreOfTheNetworkIsFinal`, and `TestWalletPaysAfterTheNetworkHasLostItsSpends`, whose traces the TypeScript wallet replays. `TestWalletPaysAfterARestoreFromAnOldBackup` is expected to fail.
+**Limit.** Otherwise it waits for those 32 epochs, about a minute. A gateway can overstate the epoch of an outcome, so a shorter wait would let it lower the bound of a healthy file.
+A client never asks for a checkpoint before one that it has verified, so a running program must restart. The file still shows a lost payment as final.
+
+**Tests.** `TestFirstPurchaseAfterARestoreOfTheNetworkIsFinal`, and `TestWalletPaysAfterTheNetworkHasLostItsSpends` and `TestWalletPaysWithin32EpochsAfterARestoreFromAnOldBackup`, whose traces the TypeScript wallet replays. `TestWalletPaysAfterARestoreFromAnOldBackup` is expected to fail.

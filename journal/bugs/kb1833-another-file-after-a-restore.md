@@ -2,12 +2,21 @@
 
 **Found** by a model as a tester. A restore lost 3 spends of one file. Another file paid a list of 2 rows, and the first one paid it again without a question.
 
-**Cause.** The file lowered its sequence number, and counted all coins below it as its own.
+**Cause.** The file lowered its sequence number, and counted all coins below it as its own. Its fillers also let a payment from before the restore pass those coins.
 
-**Fix.** A file that has lost spends explains no coin, so any spent coin counts as skipped.
+**Fix.** A file that has lost spends explains no coin, so any spent coin counts as skipped. If there is one, it cancels each pending exact payment with a reference, and signs no filler while it still submits that payment.
+Repeating the request then needs a confirmation.
 
-**Cost.** For 31 days, such a file needs a confirmation for each request with a reference and no `last_epoch`, even if it is the account's only one.
+**Cost.** For 31 days, such a file needs a confirmation for each request with a reference and no `last_epoch`, even if it is the account's only one. The call that detects the restore ends with an unknown outcome if it submits such a payment.
 
-**Limit.** If other files spend exactly as many coins as were lost, the account shows no difference. A payment that was pending at the restore is not checked again either.
+**The model's invariants.** The first fix switched off two for every run with a restore: that the only file assumes no second one, and that it needs no confirmation. They now hold unless the file has lowered its bound to a number above 0.
+The two about the lower bound hold too: it falls once, to the number of a certified account, and is a lower bound from then on.
 
-**Tests.** `TestFileAsksAfterARestoreHasLostItsSpends` (in the traces). `TestFileAsksAfterAnotherHasRespentAllItsLostCoins` and `TestPendingPaymentIsNotPaidAgainAfterARestore` are expected to fail.
+## What remains
+
+| Case | Why |
+|---|---|
+| Other files spend exactly as many coins as were lost | The account shows no difference, and no header shows a restore. The file would have to store a snapshot root and get a proof that it is an ancestor, which needs an accumulator in the header. Not built |
+| A gateway or a shop still holds the pending payment | The fix above leaves this case: once the gap is filled, the payment and its void are rivals, and either can win. Any later purchases fill that gap too |
+
+**Tests.** `TestFileAsksAfterARestoreHasLostItsSpends` and `TestPendingPaymentIsNotPaidAgainAfterARestore` (in the traces). `TestFileAsksAfterAnotherHasRespentAllItsLostCoins` and `TestHeldPaymentIsNotPaidAgainAfterARestore` are expected to fail.

@@ -4,7 +4,7 @@
 
 **Cause.** The fix of [KB1825](kb1825-resumed-rotation.md) considered only the payments that followed the record.
 
-**Invariant: a resumed replacement succeeds only if it is the only payment of the recovery account.** Both SDKs check that. [KB1873](kb1873-two-successors.md) remains.
+**Invariant: a resumed replacement succeeds only if it is the only payment of the recovery account.** Both SDKs check that. [KB1873](kb1873-two-successors.md) adds a second successor.
 
 **Cost.** If the recovery account has paid before, a resumed call fails with "already recorded", although its key can be in effect. A first call is not affected, nor is a recovery account that pays only this replacement.
 
