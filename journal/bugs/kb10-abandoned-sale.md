@@ -24,6 +24,7 @@ A signed payment is chargeable until a void reaches the validators. With a last 
 it has no lower bound of the epoch, because epochs can stall. Declining or confirming would apply to every offline purchase, and the user cannot answer that question. An exact payment instead would lose R17,
 and a void that applies earlier would make the set of settled requests unbounded. Only a shop that forges its request gains, and it could as well have submitted the payment at once.
 A shorter bound of the expiry for an unchecked request would only shorten the exposure, and would fail every offline purchase of a device whose clock is behind by more.
+A build that declined every `Sign` without such a checkpoint passed the test below. By that rule, a wallet signs nothing offline from about 9 minutes after its last account proof, so it was not kept.
 The wallet reports the payment as pending, never as cancelled. Expected failure: `TestOfflineSaleWithADistantLastEpochIsNotCharged`.
 
 ## Earlier designs

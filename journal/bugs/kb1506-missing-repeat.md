@@ -4,7 +4,7 @@
 
 **Cause.** A gateway dated a payment by its own decision, took every outcome after its admission for new, and said nothing if it had no time.
 
-**Invariant.** A gateway dates a payment no later than others can have decided it, to within 0.6 s. Without any time, it states `repeat`. Heavy loss still breaks that ([KB1826](kb1826-loss-omits-repeat.md)).
+**Invariant.** A gateway dates a payment no later than others can have decided it, to within 0.6 s. Without any time, it states `repeat`. [KB1826](kb1826-loss-omits-repeat.md) extends that to heavy loss.
 
 | Case | Time |
 |---|---|
@@ -16,7 +16,7 @@
 
 **Failed attempts.** The covered time of reads lags by up to 400 ms in an idle network, and by more with loss, so by reasoning it would mark new payments.
 The first build still missed 3 of 16 submissions on real processes. The gateway was a batcher, gave the payment a second entry, and saw the others vote on that. Dating all such batches early marked new payments after a short outage.
-So a validator now decides a batch that was sealed in a silence, or its own right after it, only once the statuses cover the silence, or 1 s after its end.
+So a validator now decides a batch that was sealed in a silence, or its own right after it, only once it has [caught up](kb1980-second-entry-after-a-cut.md), or 1 s after its end.
 
 **Costs.** Those batches are final at that validator up to a refresh later, or 1 s at worst. No rule changes, because not raising a confidence is always allowed.
 A gateway cannot tell a payment from before a call during its silence from that call's own, and marks both.
@@ -25,3 +25,9 @@ In the simulator, no decision of 4,260 was dated before its submission with 10% 
 Go also counted the age from the end of its verification, so a slow receipt hid a repeat.
 
 **Tests.** `TestPaymentThatBecameFinalDuringACutIsDatedBeforeALaterSubmission` and the others of `internal/replica/final_age_test.go`, `TestOutcomeThatOthersHadBeforeTheSubmissionHasATime`, `TestPaymentOfAMissedCheckpointDatesFromTheSilence`, `TestPaymentWithoutAKnownTimeIsARepeat` and `TestSlowReceiptHidesNoRepeat`.
+
+## What remains
+
+A gateway that hears nothing gets the same messages whether the payment became final just before a call or because of it, so either answer is wrong in one run. It marks both after 0.6 s, and neither before:
+an idle validator's statuses are up to 450 ms apart, so a shorter limit would mark new payments in a healthy network. Only other validators know the time. A begun sale needs none.
+Expected to fail: `TestNewPaymentDuringACutIsNotDatedBeforeItsSubmission` and `TestPaymentThatBecameFinalDuringAShortCutIsDatedBeforeALaterSubmission`.

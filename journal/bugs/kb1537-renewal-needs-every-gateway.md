@@ -11,6 +11,8 @@
 | The word of one archive | It replaces "one honest gateway" by trust in that archive |
 | A statement of the payee, which proves completeness | It fixes both, but needs an archive and the payee's key or a grant at the till. Not built |
 
+**Failed attempt.** A build accepted the empty lists of f+1 gateways, as for the absence of an account. The test still failed, because its terminal lists only three. No terminal lists f+1 in a large network, and the rule replaces "one honest gateway" by the fault bound.
+
 The wait for the expiry and the search no longer share one timeout in Go.
 
 **Test.** Expected to fail: `TestUnpaidRequestIsRenewedBesideAGatewayWithoutAList`.

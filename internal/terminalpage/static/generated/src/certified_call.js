@@ -67,6 +67,9 @@ export class CertifiedCall {
             throw new Error(`it reports that account ${address} does not exist, which ${requiredCount} gateways must`);
         });
     }
+    readHeader(number) {
+        return this.#createReader().getHeader(number);
+    }
     readLatestHeader() {
         return this.#repeatRead(() => this.#createReader().getHeader());
     }

@@ -38,12 +38,17 @@ function findTransfer(wallet, payee, amount, sequence, checkpoint) {
 async function sendTransfer(call, wallet, request, timeoutMillis = Infinity) {
     return wallet.sendPayment({ ...request, lastEpoch: await call.computeLastEpoch(TRANSFER_EPOCH_SECONDS) }, { ...call.options, timeoutMillis });
 }
-async function isLatestRecord(call, wallet, type, key, { paymentId, epoch }) {
-    if (type !== KEY_RECORD_TYPES.signer)
-        return (await call.readAccountOrAbsence(key, epoch)).nextSequence === 0n;
+async function isLatestRecord(call, wallet, type, key, payerRecord, { paymentId, epoch }) {
+    if (type !== KEY_RECORD_TYPES.signer && (await call.readAccountOrAbsence(key, epoch)).nextSequence !== 0n)
+        return false;
+    if (type === KEY_RECORD_TYPES.firstRecovery)
+        return true;
     const { ranking, networkCheck, updater } = call.context;
     const verdict = await runWithTimeout(DEFAULT_TIMEOUT_MILLIS, call.signal, (signal) => queryReceipt(ranking.gateways, networkCheck, updater, paymentId, signal));
-    return "receipt" in verdict && BigInt(verdict.receipt.sequence) === 0n && (await call.readExistingAccount(wallet.address, verdict.receipt.epoch)).nextSequence === 1n;
+    if (!("receipt" in verdict) || BigInt(verdict.receipt.sequence) !== 0n || (await call.readExistingAccount(wallet.address, verdict.receipt.epoch)).nextSequence !== 1n)
+        return false;
+    const { index } = await call.readAccountOrAbsence(payerRecord, verdict.receipt.epoch);
+    return index === undefined || index < (await call.readHeader(verdict.receipt.epoch - 3)).accountCount;
 }
 export async function createKeyRecord(call, wallet, type, account, key) {
     const [deposit, { index, checkpoint }] = [call.context.network.getMinFirstDeposit(), await call.readAccount(account)];
@@ -55,7 +60,8 @@ export async function createKeyRecord(call, wallet, type, account, key) {
     if (existing.isVerified) {
         const resumed = isPending && (await sendTransfer(call, wallet, request, DEFAULT_TIMEOUT_MILLIS).catch(() => undefined));
         checkKeyRecord(existing);
-        if (resumed && (await isLatestRecord(call, wallet, type, key, resumed).catch(() => false)))
+        const payerRecord = await computeKeyRecord(KEY_RECORD_TYPES.nextRecovery, account, index, wallet.address);
+        if (resumed && (await isLatestRecord(call, wallet, type, key, payerRecord, resumed).catch(() => false)))
             return resumed;
         throw new KeyRecordedError(`the ledger has already recorded the key ${key} for account ${account}; it is in effect unless a later one has replaced it`);
     }

@@ -56,13 +56,13 @@ export class Purchase {
             return failCall("write");
         if (sale !== preparation.existing)
             [preparation.stage, preparation.existing] = ["start", sale];
-        if (sale && !isHandOver)
+        if (sale && !isHandOver && !this.#mayRepeatSkippedCoin)
             m.storeFlag(sale, "isSuperseded", false);
         const isSearching = this.#advanceSearch();
         const reply = (await preparation.advanceStages()) ?? (isSearching ? m.awaitTask() : undefined);
         if (reply || !sale)
             return reply ?? this.#signNewPayment();
-        if ((this.#search === "paid" && !this.#hasLedgerRequest(sale)) || m.hasReplacedSigner(sale.record))
+        if ((this.#search === "paid" && !this.#hasLedgerRequest(sale)) || m.hasReplacedSigner(sale.record) || (sale.record.isSuperseded && this.#mayRepeatSkippedCoin))
             return this.#cancelPayment(sale);
         if (isHandOver && !preparation.isUsableByShop(sale))
             return failCall("outcomeUnknown", { record: sale.record });
@@ -132,8 +132,9 @@ export class Purchase {
     }
     #needsConfirmation() {
         const [{ m }, refused] = [this, this.m.sales.get(this.#preparation.saleKey)];
-        return this.#preparation.reliesOnWallet && (m.counters.skippedAtMillis > 0 || (refused !== undefined && !m.acceptsOutcome(refused)));
+        return this.#mayRepeatSkippedCoin || (this.#preparation.reliesOnWallet && refused !== undefined && !m.acceptsOutcome(refused));
     }
+    get #mayRepeatSkippedCoin() { return this.#preparation.reliesOnWallet && this.m.counters.skippedAtMillis > 0; }
     #listUncancelled() {
         const [{ m }, preparation] = [this, this.#preparation];
         if (!preparation.isHandOver)

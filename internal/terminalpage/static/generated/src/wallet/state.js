@@ -5,7 +5,7 @@ import { INITIAL_COUNTERS, UNDATED_MILLIS, getRecordKey, isBeingCancelled, isUnr
 export const DEFAULT_LIFETIME_MILLIS = 60_000;
 export const QUERY_TIMEOUT_MILLIS = 2000;
 export const CERTIFICATION_TIMEOUT_MILLIS = 4 * QUERY_TIMEOUT_MILLIS;
-const MAX_EPOCH_LAG = 32;
+export const MAX_EPOCH_LAG = 32;
 export class Entry {
     record;
     taskCount = 0;

@@ -1,6 +1,6 @@
 import { ZERO_REFERENCE } from "../payment.js";
-import { UNDATED_MILLIS, getRecordRequest, getStatus, isBeingCancelled, isExpired, isSearchable, isUnresolved } from "./record.js";
-import { CERTIFICATION_TIMEOUT_MILLIS, DEFAULT_LIFETIME_MILLIS, QUERY_TIMEOUT_MILLIS } from "./state.js";
+import { UNDATED_MILLIS, getRecordKey, getRecordRequest, getStatus, isBeingCancelled, isExpired, isSearchable, isUnresolved } from "./record.js";
+import { CERTIFICATION_TIMEOUT_MILLIS, DEFAULT_LIFETIME_MILLIS, MAX_EPOCH_LAG, QUERY_TIMEOUT_MILLIS } from "./state.js";
 export const HAND_OVER_GRACE_MILLIS = 1000;
 export const CANCELLATION_TIMEOUT_MILLIS = 3000;
 const RESUBMISSION_WAIT_MILLIS = 1000;
@@ -69,11 +69,14 @@ export function proveSkippedTime(m) {
     else if (m.hasRetentionEnded(m.nowMillis))
         startProof(m);
 }
+function hasSupersededSubmission(m, open) {
+    return open.record.isSuperseded === true && open.minSequence <= m.lostSpentCount && [...m.tasks.values()].some(({ entry, kind }) => entry === open && kind === "submit");
+}
 export async function fillGaps(m) {
     while (!m.hasWriteFailed) {
         const { sequence, behindGap } = m.findFreeSequence();
         const isFillable = (open) => open.minSequence - sequence <= MAX_FILLER_COUNT || open.minSequence <= m.lostSpentCount;
-        const expiresAt = Math.max(0, ...behindGap.filter((open) => open.isPending && !open.record.isFiller && isFillable(open)).map((open) => open.expiresAt));
+        const expiresAt = Math.max(0, ...behindGap.filter((open) => open.isPending && !open.record.isFiller && isFillable(open) && !hasSupersededSubmission(m, open)).map((open) => open.expiresAt));
         if (sequence < m.lostSpentCount && sequence - m.counters.spentCount >= MAX_FILLER_COUNT)
             return;
         if (expiresAt <= m.refusedFillerExpiry || isExpired(m.nowMillis, expiresAt))
@@ -107,6 +110,11 @@ export function applyAccountRead(m, read) {
 export async function applyAccountProof(m, { nextSequence, checkpoint, isCurrent, timeMillis, hasLaterPayments }) {
     const { counters } = m;
     m.account.isProving = false;
+    if (isCurrent && !m.config.trustsGateways) {
+        if (counters.provenCheckpoint > checkpoint + MAX_EPOCH_LAG)
+            counters.provenCheckpoint = counters.highestEpoch = checkpoint;
+        counters.highestEpoch = Math.min(counters.highestEpoch, checkpoint + MAX_EPOCH_LAG);
+    }
     m.raiseSpentCount(nextSequence);
     counters.provenCheckpoint = Math.max(counters.provenCheckpoint, checkpoint);
     if (isCurrent)
@@ -124,6 +132,10 @@ export async function applyAccountProof(m, { nextSequence, checkpoint, isCurrent
         if (nextSequence < counters.spentCount && !hasLaterPayments && !m.config.trustsGateways) {
             [m.lostSpentCount, counters.explainedCount] = [Math.max(m.lostSpentCount, counters.spentCount), 0];
             [counters.spentCount, counters.baseCount, m.pipeline.state] = [nextSequence, nextSequence, "closed"];
+            for (const open of nextSequence > 0 ? m.listPending() : []) {
+                if (!open.isRanged && !open.record.isFiller && getRecordKey(open.record) && !m.isClosed(open))
+                    m.storeFlag(open, "isSuperseded", true);
+            }
             await fillGaps(m);
         }
         counters.explainedCount = Math.min(counters.explainedCount, counters.spentCount);

@@ -1,0 +1,12 @@
+# KB1980: a gateway omitted `repeat` just after a cut
+
+**Found** by a model tester, on five validator processes, after the fix of [KB1506](kb1506-missing-repeat.md). A gateway was cut off for 1 to 3 s. Within 0.5 s afterwards, it answered 21 of 1,634 second submissions like first ones.
+
+**Cause.** The gateway was a batcher, and gave the payment a second entry. It held that decision until the statuses covered the silence, or for 1 s. Both could happen before it had decided the first entry.
+
+**Fix. Invariant: an entry that can repeat one of a silence is dated by its own decision only once every batch of that silence is held and closed.** The wait now ends then. If its 1 s ends first, the entry is dated at the start of the silence.
+The same script then showed 0 of 2,992, with 25 cuts.
+
+**Cost.** The wait can be longer, up to the same 1 s. A new payment in that gateway's own batch gets a false mark if catching up takes longer.
+
+**Test:** `TestSecondEntryAfterACutDatesNoPaymentLater`.

@@ -1,0 +1,9 @@
+# KB544: a false decline blocks later purchases
+
+**Open.** **Found** by a model, in a [check of the wallet](../wallet-state-machine.md#findings-of-the-second-check).
+
+**Cause.** A declined exact payment has no outcome, and the ledger spends coins in order. A later payment must take its coin, which cancels it on a gateway's claim, or follow it, which charges a sale that the caller saw declined (KB50).
+
+**Failed attempt.** A ranged `Send` took the coin, as a ranged `Sign` does. The purchase succeeded, but the falsely declined payment was never paid: the debit was 2 instead of 352. So one gateway could cancel a funded payment, and it was not kept.
+
+**Test.** Expected to fail: `TestFalseDeclineOfAnExactPaymentBlocksNoRangedPurchase`.

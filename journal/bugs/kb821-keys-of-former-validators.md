@@ -1,0 +1,19 @@
+# KB821: leaked keys of former validators deceive a terminal
+
+**Open.** **Found** by a model that reviewed how [terminals follow changes](../terminals-follow-changes.md#open). It has been shown only in tests.
+
+**Cause.** A terminal trusts the keys of the configurations that it knows, and removed keys stay valid for their own epochs.
+
+| Trigger | Why no rule removes it |
+|---|---|
+| (a) Liars and leaked keys are f+2, or 420 of 2,000, and the terminal has not heard of the change | They send what that configuration would send if it had never ended. The terminal must accept that, or fail in a network without changes. A shorter period than 7 days only moves the limit |
+| (b) Over two fifths of a past configuration, and a terminal without a later state | The same: they sign an update of their own. Only a state from a trusted source tells the two chains apart |
+| (c) A quorum of a past configuration, and a stored receipt or statement | The forged bytes are those that an honest quorum would have signed in that epoch |
+
+[Safety](../../docs/safety.md#terminals) has the argument. A request with `last_epoch`, or a begun sale, bounds the epoch of its payment, and so excludes (c) as its outcome.
+
+**Failed attempt.** For the other sales, a build rejected every receipt of an earlier configuration. By (c), that rejects the honest ones too: after any change of the validators, no archive could prove an earlier payment of such a sale, and a till that repeats a submission would never get its outcome. It was not kept.
+
+**A fix that is left** for (c) with a connection is an accumulator of all snapshot roots in the header, so that the present validators vouch for an old one. It changes the header, the images and the archives, and was not built.
+
+**Tests.** `TestRetiredQuorumCannotPayALaterRequest` and `TestRetiredQuorumCannotProveACurrentAccountOrCheckpoint`. Expected to fail: `TestLiarsAndTwoRetiredKeysCannotAttestBeforeAnUpdate`, `TestRetiredKeysCannotMisleadATerminalWithoutAState` and `TestRetiredQuorumCannotForgeAReceipt`.
