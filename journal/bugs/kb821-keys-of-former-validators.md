@@ -1,6 +1,6 @@
 # KB821: leaked keys of former validators deceive a terminal
 
-**Open.** **Found** by a model that reviewed how [terminals follow changes](../terminals-follow-changes.md#open). It has been shown only in tests.
+**Open.** **Found** by a model, in the design by which [terminals follow changes](../terminals-follow-changes.md#open). A [review](../review-received-batches-and-keys.md) widened (b). It has been shown only in tests.
 
 **Cause.** A terminal trusts the keys of the configurations that it knows, and removed keys stay valid for their own epochs.
 
