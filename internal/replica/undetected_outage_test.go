@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -65,4 +67,32 @@ func TestLongViewEndsEarlyOnlyIfItsLeaderSendsNoEcho(t *testing.T) {
 	areEchoesLost = true
 	measureView()
 	require.Less(t, measureView(), 4*time.Second)
+}
+
+// A liar signs no vote for another leader, and sends a proposal but no lock in its own views. An honest quorum runs again as its view begins.
+func TestFaultyLeaderDelaysNoCheckpointBy30SecondsAfterAnUndetectedOutage(t *testing.T) {
+	t.Parallel()
+	const failure = "time from the return of an honest quorum to a checkpoint"
+	if knownbug.ExpectFailure(t, "KB210", failure) {
+		return
+	}
+	const liar, absent = 3, 4
+	n := startSettledNetwork(t, 5)
+	survivor, order := n.replicas[0], checkpoint.NewLeaderOrder(n.getMembers(), n.replicas[0].header)
+	n.replicas[absent], n.isLost = nil, func(message delivery) bool {
+		if message.to == liar {
+			return isVoteMessage(message, agreement.PhasePrepare)
+		}
+		return message.from == liar && wire.Kind(message.payload[0]).IsCheckpoint()
+	}
+	n.runFor(30 * time.Minute)
+	for _, isLiarLeading := range []bool{false, true} {
+		for (order.GetLeader(survivor.coordinator.GetView()) == liar) != isLiarLeading {
+			n.runTick()
+		}
+	}
+	n.startValidator(absent)
+	startTime := n.now
+	n.waitForCheckpoint(0, survivor.header.Number+1)
+	require.LessOrEqual(t, n.now.Sub(startTime), resumptionTimeout, failure)
 }

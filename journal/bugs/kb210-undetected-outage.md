@@ -16,6 +16,7 @@ if its leader has been silent for that whole timeout ([failure detector](../fail
 **Third fix.** Above about 250 validators, too few have the leader in their sample for that. So in a view of at least 10 s, each validator asks the leader for an echo, and ends the view after an eighth of its timeout without one.
 A running leader gets one request from each validator. This ran with five replicas in virtual time, and not at that size.
 
-**Still open.** A faulty leader answers the echo, and its view takes the whole timeout of up to 50 s.
+**Still open.** A faulty leader answers the echo, and its view takes the whole timeout of up to 50 s. It looks like an honest leader in a slow network, and liars can feign a return, which is why the attempt above failed.
+After an outage of 30 minutes among five replicas, the checkpoint came 46 s after the return. `TestFaultyLeaderDelaysNoCheckpointBy30SecondsAfterAnUndetectedOutage` is expected to fail.
 
 **Tests.** `TestLongViewEndsEarlyOnlyIfItsLeaderSendsNoEcho`, `TestViewTimeoutIsResetAfterOutageWithOneWayCut` and `TestViewTimeoutIsResetAfterOutageWithLiar`.
