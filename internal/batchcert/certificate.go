@@ -18,7 +18,8 @@ const (
 	// maxPathLength is the height of a tree of 65,535 leaves.
 	maxPathLength = 16
 	// SeedLifetime is the most by which the time of a seed's header can differ from a terminal's clock (R23).
-	SeedLifetime = time.Hour
+	// An adversary has that long to corrupt the committee. Gateways use half, which tolerates a stall of the checkpoints and a wrong clock.
+	SeedLifetime = 4 * time.Minute
 )
 
 // Vote is a commit vote of a checkpoint certificate.

@@ -125,7 +125,7 @@ func TestSeedIsOfferedOnlyToATerminalThatAcceptsIt(t *testing.T) {
 		require.False(t, ticket.CanServe(terminal))
 		require.Nil(t, ticket.BuildCertificate(terminal))
 	}
-	require.True(t, ticket.CanServe(Terminal{attestors, n.now.Add(10 * time.Minute)}))
+	require.True(t, ticket.CanServe(Terminal{attestors, n.now.Add(batchcert.SeedLifetime / 3)}))
 }
 
 func TestNoSeedOutlastsItsConfiguration(t *testing.T) {

@@ -20,7 +20,7 @@ func TestBadKeysFillNoCommitteeAndHonestOnesDo(t *testing.T) {
 	require.InDelta(t, -145.9, LogHypergeometricTail(2000, 401, MaxCommitteeSize, ComputeCommitteeRule(2000).Threshold)/math.Ln2, 0.05)
 }
 
-// A committee is public for an hour, so an adversary can choose the keys that it corrupts.
+// A committee is public for four minutes, so an adversary can choose the keys that it corrupts.
 func TestForgingABatchCertificateTakesOverAFifthOfTheKeys(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB1438", "keys of a certificate") {
 		return

@@ -2,19 +2,22 @@
 
 **Open. Found by** a model, in an audit.
 
-**Cause.** A batch certificate needs at most 122 signers of a committee that is public for an hour. From 605 validators on, that is under a fifth, so the bound needs an adversary that cannot choose its keys in that time.
+**Cause.** A batch certificate needs at most 122 signers of a committee that was public for an hour. From 605 validators on, that is under a fifth, so the bound needs an adversary that cannot choose its keys in that time.
+
+**Narrowed.** Both SDKs now accept a seed for 4 minutes, and gateways offer one for 2. An attempt with half of those times ended the certificates after a minute without a checkpoint, and failed `TestRequestsLeaveBoundedStateDuringAHalt`.
+A terminal whose clock is over 2 minutes off now costs the network attestations, where the limit was 30 minutes.
 
 **No sampled proof closes it.** Let a terminal accept some proof with the signatures of a set S of at most f validators, whose keys are long-lived. A gateway sees S, at the latest in an honest proof.
 An adversary that corrupts S while the terminal still accepts it stays within the fifth, and signs another outcome. The way in which S is drawn does not matter. So a design can only change these three things:
 
 | Change | Result |
 |---|---|
-| A shorter lifetime of S | It narrows the hour, to no less than the age of a seed plus the error of a terminal's clock. The bug stays for a faster adversary, and terminals with worse clocks fall back to attestations |
+| A shorter lifetime of S | It narrows the time, to no less than the age of a seed plus the error of a terminal's clock. The bug stays for a faster adversary, and terminals with worse clocks fall back to attestations |
 | Over f signers | It closes the bug for certificates, and is no sample. A proof has [26 kB](../batch-certificates.md#the-signers) at 2,000 validators, which takes 3.2 s at 64 kbit/s. Threshold signatures would be small, but need new keys and a key generation in each configuration |
 | Secret committees with keys that are erased after one use | It needs another kind of voting key, in the genesis and in both SDKs |
 
-Attestations are no remedy: the first 29 validators of a terminal's order can forge its outcomes, and its gateways see that order for as long.
+Attestations are no remedy: the first 29 validators of a terminal's order can forge its outcomes, and its gateways see that order for an hour.
 The voting has the same limit for a shorter time, because 99 members of a known sample make its validator decide (E1). So assumption 2 stays for as long as the protocol samples.
-This is an argument about sampled proofs, and none of the three was built. A receipt is the proof with over f signers, and a shop can require it for a large payment.
+This is an argument about sampled proofs, and the last two changes were not built. A receipt is the proof with over f signers, and a shop can require it for a large payment.
 
 **Test.** `TestForgingABatchCertificateTakesOverAFifthOfTheKeys` is expected to fail.

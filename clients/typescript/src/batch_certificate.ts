@@ -15,7 +15,7 @@ const MAX_EXCLUDED_COUNT = 64;
 const MAX_PATH_LENGTH = 16;
 const MAX_UINT16 = 2 ** 16 - 1;
 const SIGNATURE_SIZE = 64;
-const SEED_LIFETIME_MILLIS = 3_600_000;
+const SEED_LIFETIME_MILLIS = 240_000;
 
 /** What a client knows when it verifies a certificate. order is its own random permutation of the validators. */
 export interface Terminal {
