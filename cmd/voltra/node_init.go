@@ -20,6 +20,7 @@ import (
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/node"
 	"voltra.dev/voltra/internal/storage"
+	"voltra.dev/voltra/payment"
 )
 
 const descriptorFileName = "descriptor.json"
@@ -27,6 +28,7 @@ const descriptorFileName = "descriptor.json"
 type nodeInitResult struct {
 	ConfigPath     string            `json:"config_path"`
 	KeyPath        string            `json:"key_path"`
+	SeatKeyPath    string            `json:"seat_key_path,omitempty"`
 	DescriptorPath string            `json:"descriptor_path"`
 	GenesisPath    string            `json:"genesis_path"`
 	Descriptor     genesis.Validator `json:"descriptor"`
@@ -68,7 +70,11 @@ func newNodeInitCommand() *cobra.Command {
 		if len(configuration.Transport.JoinURLs) > 0 {
 			steps = "1. Save the network's genesis as %[4]s, with its accounts file beside it.\n2. Run 'voltra validator join --config %[2]s', unless you move a validator with its key."
 		}
-		return cli.Print(command, result, fmt.Sprintf(`Private key:    %s (back it up, and never share it)
+		seatKeyLine := ""
+		if result.SeatKeyPath != "" {
+			seatKeyLine = fmt.Sprintf("Operator key:   %s (it controls the seat; back it up, and move it off this host)\n", result.SeatKeyPath)
+		}
+		return cli.Print(command, result, seatKeyLine+fmt.Sprintf(`Private key:    %s (back it up, and never share it)
 Configuration:  %s
 Descriptor:     %s
 
@@ -100,7 +106,10 @@ func createNodeFiles(directory, name, address string, configuration *config.Conf
 		DescriptorPath: filepath.Join(directory, descriptorFileName),
 		GenesisPath:    filepath.Join(directory, configuration.GenesisPath),
 	}
-	for _, path := range []string{result.KeyPath, result.ConfigPath, result.DescriptorPath} {
+	if len(configuration.Transport.JoinURLs) == 0 { // A join request names its operator key.
+		result.SeatKeyPath = filepath.Join(directory, seatKeyFileName)
+	}
+	for _, path := range []string{result.KeyPath, result.ConfigPath, result.DescriptorPath, result.SeatKeyPath} {
 		if _, err := os.Lstat(path); err == nil {
 			return nil, fmt.Errorf("%s exists and is not overwritten; choose another --dir", path)
 		}
@@ -122,6 +131,13 @@ func createNodeFiles(directory, name, address string, configuration *config.Conf
 	}
 	if err := keyfile.Write(result.KeyPath, seed); err != nil {
 		return nil, err
+	}
+	if result.SeatKeyPath != "" {
+		seatSeed, err := keyfile.Create(result.SeatKeyPath)
+		if err != nil {
+			return nil, err
+		}
+		configuration.FirstOperatorKey = payment.NewKey(seatSeed).GetAddress().String()
 	}
 	result.Descriptor = node.NewDescriptor(name, address, seed)
 	encodedDescriptor, err := json.MarshalIndent(result.Descriptor, "", "  ")

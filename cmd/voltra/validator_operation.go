@@ -114,7 +114,7 @@ func newOperationCommand(use, summary string, checkArguments cobra.PositionalArg
 	command := &cobra.Command{Use: use + " --key FILE", Short: summary, Args: checkArguments}
 	flags.addFlags(command)
 	flags.addSnapshotFlag(command)
-	keyPath := command.Flags().String("key", "", "the `file` with the operator key; for a seat of the genesis, that is at first the validator's key")
+	keyPath := command.Flags().String("key", "", "the `file` with the operator key; a validator's key stands for the "+seatKeyFileName+" beside it")
 	getSeatID := addSeatFlag(command, "the `ID` of the seat or council member that signs, if several have the key")
 	outputPath := command.Flags().String("output", "", "write the signed operation to this `file` for 'submit', instead of submitting it")
 	validity := command.Flags().Duration("valid-for", 7*24*time.Hour, "the least time in which the operation can apply")
@@ -133,6 +133,10 @@ func newOperationCommand(use, summary string, checkArguments cobra.PositionalArg
 			return err
 		}
 		return flags.runWithSnapshot(command, func(session governanceSession) error {
+			seed, err := session.selectSigningKey(command, *keyPath, seed)
+			if err != nil {
+				return err
+			}
 			body, err := buildBody(operationInput{arguments, session.snapshot})
 			if err != nil {
 				return err

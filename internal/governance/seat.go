@@ -60,6 +60,9 @@ func (s *State) findAuthor(operation *Operation) (key [32]byte, progress *Progre
 	return key, nil
 }
 
+// IsControlledByVotingKey reports whether the seat still has the operator key of the genesis, and no operation has shown that to be intended.
+func (s *Seat) IsControlledByVotingKey() bool { return s.OperatorKey == s.PublicKey && s.Counter == 0 }
+
 func checkOperatorKey(key [32]byte) error {
 	if !edverify.AllHavePrimeOrder([][32]byte{key}) {
 		return fmt.Errorf("operator key %x is not an Ed25519 public key", key)

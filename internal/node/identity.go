@@ -9,12 +9,14 @@ import (
 
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/config"
+	"voltra.dev/voltra/internal/edverify"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/governance"
 	"voltra.dev/voltra/internal/keyfile"
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/storage/changefile"
+	"voltra.dev/voltra/payment"
 )
 
 // Identity is a validator's key and its position in a network.
@@ -26,6 +28,8 @@ type Identity struct {
 	Address string
 	Seed    [32]byte
 
+	// firstOperatorKey is zero unless the configuration has one.
+	firstOperatorKey [32]byte
 	// peerList is from the data directory or transport.join_urls, and is not verified.
 	peerList *api.PeerList
 }
@@ -47,6 +51,11 @@ func LoadIdentity(configuration *config.Config) (*Identity, error) {
 		return nil, fmt.Errorf("genesis_path: %w", err)
 	}
 	identity := &Identity{Genesis: network, Membership: membership.NewHistory(network), Seed: seed, peerList: loadPeerList(configuration)}
+	if text := configuration.FirstOperatorKey; text != "" {
+		if identity.firstOperatorKey, err = payment.ParseAddress(text); err != nil || !edverify.AllHavePrimeOrder([][32]byte{identity.firstOperatorKey}) {
+			return nil, fmt.Errorf("first_operator_key is %q, expected the address of a key, as 'voltra key show' prints it", text)
+		}
+	}
 	if err := changefile.ExtendHistory(identity.Membership, configuration.Storage.DataDirectory, func(*membership.Change) error { return nil }); err != nil {
 		return nil, err
 	}

@@ -10,7 +10,7 @@ import (
 	"voltra.dev/voltra/internal/membership"
 )
 
-func TestVotingKeyDoesNotControlItsSeatByDefault(t *testing.T) {
+func TestVotingKeyDoesNotControlItsSeatInTheGenesis(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB1443", "the online key is the operator key") {
 		return
 	}

@@ -201,6 +201,7 @@ func (s *session) newMachine(recovery *storage.Recovery, missingVoteEpoch uint64
 	}
 	_, _ = rand.Read(configuration.Seed[:]) // It never returns an error.
 	supervised := replica.SupervisorConfig{Config: configuration, GetKeyring: n.getKeyring, GetTiming: n.getTiming, SignOperation: keyring.New(n.Seed, nil).Sign, Versions: n.health.versions}
+	supervised.FirstOperatorKey = n.firstOperatorKey
 	if n.options.CreateMachine != nil {
 		return n.options.CreateMachine(supervised)
 	}

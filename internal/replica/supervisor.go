@@ -29,6 +29,8 @@ type SupervisorConfig struct {
 	GetTiming func(members *membership.Configuration) Timing
 	// SignOperation signs with the voting key.
 	SignOperation governance.Signer
+	// FirstOperatorKey is zero, or the key that replaces the voting key as the operator key of a seat of the genesis.
+	FirstOperatorKey [32]byte
 	// Versions defaults to wire.GetSupportedVersions.
 	Versions wire.VersionRange
 	// WrapReplica, if not nil, is called for each new Replica, and its result runs instead of that.
@@ -219,6 +221,7 @@ func (s *Supervisor) TakeOutput() *Output {
 	}
 	if len(s.output.Applied) > 0 {
 		s.declareVersion()
+		s.setFirstOperatorKey()
 		s.relayOperations()
 	}
 	s.holdRejections()

@@ -1,0 +1,18 @@
+package replica
+
+import "voltra.dev/voltra/internal/governance"
+
+// setFirstOperatorKey takes a seat of the genesis from its online voting key. After any operation of the seat, its operator decides.
+func (s *Supervisor) setFirstOperatorKey() {
+	state := s.config.Ledger.GetGovernance()
+	index := state.Current.FindIndex(s.config.Self)
+	if s.config.FirstOperatorKey == [32]byte{} || index < 0 || s.member == nil || !s.member.replica.isVoting() {
+		return
+	}
+	if seat := &state.Seats[index]; seat.IsControlledByVotingKey() {
+		operation := governance.Operation{
+			Kind: governance.KindSetOperatorKey, SeatID: seat.SeatID, LastEpoch: s.config.Ledger.GetHeader().Number + pooledEpochCount, Body: s.config.FirstOperatorKey[:],
+		}
+		s.AddOperation(operation.SignAndEncode(s.config.Genesis.NetworkID, s.config.SignOperation))
+	}
+}
