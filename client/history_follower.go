@@ -32,9 +32,15 @@ func (c *Client) FollowPayments(ctx context.Context, access ReadAccess, afterNum
 	defer context.AfterFunc(c.lifetime, func() { cancel(nil) })()
 	failures := make(archiveFailures, len(c.config.Gateways))
 	var closingRoot *payment.Hash
+	checkOpening := func(root payment.Hash) error {
+		if closingRoot != nil && root != *closingRoot {
+			cancel(fmt.Errorf("%w: checkpoint %d has the snapshot root %s, expected %s", ErrHistoryReplaced, afterNumber, root, *closingRoot))
+		}
+		return context.Cause(ctx)
+	}
 	reportHistory := func(history *History) error {
-		if closingRoot != nil && history.Opening.SnapshotRoot != *closingRoot {
-			return fmt.Errorf("%w: checkpoint %d has the snapshot root %s, expected %s", ErrHistoryReplaced, afterNumber, history.Opening.SnapshotRoot, *closingRoot)
+		if err := checkOpening(history.Opening.SnapshotRoot); err != nil {
+			return err
 		}
 		if err := c.recordHistory(history); err != nil {
 			return markUnproven(err)
@@ -53,7 +59,7 @@ func (c *Client) FollowPayments(ctx context.Context, access ReadAccess, afterNum
 						cancel(err)
 					}
 					return context.Cause(ctx)
-				})
+				}, checkOpening)
 				err = discountStaleDenial(err, coverage, afterNumber)
 			}
 			if ctx.Err() != nil {

@@ -186,6 +186,18 @@ func TestRestartedFollowerReportsAReplacedHistory(t *testing.T) {
 // KB1773.
 func TestFollowerReportsAReplacedHistory(t *testing.T) {
 	lost, restored := newForkedArchives(t)
+	requireReplacedHistory(t, lost, restored, lost.chain.State.GetKey(0))
+}
+
+// KB2008
+func TestFollowerReportsARestoreThatHasLostItsAccount(t *testing.T) {
+	lost, restored := newForkedArchives(t)
+	address := lost.chain.State.GetKey(lost.chain.State.GetHeader().AccountCount - 2)
+	require.Empty(t, requireValue(restored.archive.ProveBalance(address, 8)).Proof)
+	requireReplacedHistory(t, lost, restored, address)
+}
+
+func requireReplacedHistory(t *testing.T, lost, restored *archiveFixture, address payment.Address) {
 	var isRestored atomic.Bool
 	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if isRestored.Load() {
@@ -195,7 +207,7 @@ func TestFollowerReportsAReplacedHistory(t *testing.T) {
 		}
 	}))
 	t.Cleanup(gateway.Close)
-	err := lost.createClient(gateway.URL).FollowPayments(t.Context(), newOperatorAccess(lost.chain.State.GetKey(0)), 0, func(*History) error {
+	err := lost.createClient(gateway.URL).FollowPayments(limitTime(t, time.Minute), newOperatorAccess(address), 0, func(*History) error {
 		if isRestored.Swap(true) {
 			return errOmittedCheckpoints
 		}

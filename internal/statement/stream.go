@@ -55,10 +55,21 @@ func (s *eventSource) ListPayments(_ context.Context, _ payment.Address, _ Range
 }
 
 // Follow passes handleSegment the consecutive segments after checkpoint afterNumber, until the stream ends. It returns nil after StreamLifetime.
-func (c *Client) Follow(ctx context.Context, getNetwork func() *trust.Chain, address payment.Address, afterNumber uint64, handleSegment func(*Segment) error) error {
+// An account that does not exist has no segment, so handleAbsence gets the verified snapshot root of afterNumber instead.
+func (c *Client) Follow(
+	ctx context.Context, getNetwork func() *trust.Chain, address payment.Address, afterNumber uint64, handleSegment func(*Segment) error, handleAbsence func(payment.Hash) error,
+) error {
 	opening, err := c.ProveBalance(ctx, address, afterNumber)
 	if err != nil {
 		return err
+	}
+	if len(opening.Proof) == 0 && afterNumber > 0 {
+		header, _, err := new(headerVerifier{getNetwork()}).fetchSnapshot(ctx, &eventSource{first: &Event{}, opening: opening}, address, afterNumber)
+		if err != nil {
+			return err
+		} else if err := handleAbsence(header.ComputeRoot()); err != nil {
+			return err
+		}
 	}
 	streamContext, timeout := startTransferTimeout(ctx)
 	defer timeout.cancelTransfer()

@@ -57,7 +57,7 @@ func TestOnlyATransferWithoutProgressTimesOut(t *testing.T) {
 			startTime := time.Now()
 			_, responseError := source.GetCoverage(t.Context())
 			duration := time.Since(startTime)
-			streamError := source.Follow(t.Context(), nil, payment.Address{}, 0, nil)
+			streamError := source.Follow(t.Context(), nil, payment.Address{}, 0, nil, nil)
 			if expectedTimeout == 0 {
 				require.NoError(t, responseError)
 				require.ErrorContains(t, streamError, "starts no range", "the event has arrived")

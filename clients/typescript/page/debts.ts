@@ -36,6 +36,21 @@ function listSettledKeys(sale: StoredSale, entries: PaidEntry[]): string[] {
   return sale.settledKeys ?? [...listFirstKeys(true, sale.settledCount), ...listFirstKeys(false, sale.settledOtherCount)];
 }
 
+/** Returns the change that cancels shown, which is the version that the cashier has seen. */
+export function cancelSale(shown: StoredSale, nowMillis: number): Partial<StoredSale> {
+  return { isCancelled: true, cancelledAtMillis: nowMillis, wasPaidBeforeCancellation: isPriceHeld(shown) };
+}
+
+/** Reports whether the cashier has cancelled the sale itself. */
+export function isWithdrawn(sale: StoredSale): boolean {
+  return sale.isCancelled === true && !sale.wasPaidBeforeCancellation;
+}
+
+/** Reports whether a payment that covers the price is not refunded in full. */
+export function isPriceHeld(sale: StoredSale): boolean {
+  return listPurchaseCandidates(sale, listPaidEntries(sale)).length > 0;
+}
+
 /** Returns the payments that can still be the one for the goods. */
 function listPurchaseCandidates(sale: StoredSale, entries: PaidEntry[]): PaidEntry[] {
   return entries.filter((entry) => entry.amount >= sale.request.amount && computeHeldAmount(sale, entry) > 0n);
@@ -54,8 +69,12 @@ function findReturnedPurchase(sale: StoredSale, entries: PaidEntry[]): PaidEntry
 
 /** Returns the payment for the goods. Among several, the cashier selects it by refunding the others. */
 function findPurchase(sale: StoredSale, entries: PaidEntry[]): PaidEntry | undefined {
-  if (sale.isCancelled) return undefined;
-  const addAttempts = ({ key }: PaidEntry) => addRefunds(sale, ({ paymentKey }) => paymentKey === key);
+  if (isWithdrawn(sale)) return undefined;
+  const isExcess = ({ amount, isMatching }: PaidEntry, refundedAmount: bigint) => !isMatching && refundedAmount === amount - sale.request.amount;
+  const addAttempts = (entry: PaidEntry) => {
+    const total = addRefunds(sale, ({ paymentKey }) => paymentKey === entry.key);
+    return isExcess(entry, total) ? 0n : total;
+  };
   return findReturnedPurchase(sale, entries) ?? listPurchaseCandidates(sale, entries).sort((left, right) => Number(addAttempts(left) - addAttempts(right)))[0];
 }
 
@@ -104,7 +123,7 @@ export function findAmbiguousPayment(sale: StoredSale): { entry: PaidEntry; part
 
 /** Reports whether no single payment covers the price of a sale that is not cancelled. */
 export function isUnderpaid(sale: StoredSale): boolean {
-  return !sale.isCancelled && listPaidEntries(sale).every(({ amount }) => amount < sale.request.amount);
+  return !isWithdrawn(sale) && listPaidEntries(sale).every(({ amount }) => amount < sale.request.amount);
 }
 
 /** Returns the fields of a new refund of amount that depend on what is known of sale at that time. */

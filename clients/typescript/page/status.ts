@@ -1,7 +1,7 @@
 // What the page tells the cashier about a sale. It says "Not paid" only after a verified refusal.
 import { type Notice, formatAmount } from "../src/index.js";
 import { addRefunds, computePaidAmount, computeTip, countFinalPayments } from "./amounts.js";
-import { findAmbiguousPayment, isCorrected, isUnderpaid, listDebts } from "./debts.js";
+import { findAmbiguousPayment, isCorrected, isPriceHeld, isUnderpaid, isWithdrawn, listDebts } from "./debts.js";
 import type { Status } from "./dom.js";
 import type { StoredSale } from "./store.js";
 
@@ -95,7 +95,7 @@ export function describeProgress({ notice, isOverdue }: Progress, isCancelled = 
 function describePaidSale(sale: StoredSale): Status {
   const [paidCount, state] = [countFinalPayments(sale), isRefundOwed(sale) ? "refund" : "final"] as const;
   const remark = isUnresolved(sale) ? " A second payment is not confirmed yet, and may be charged as well." : "";
-  if (paidCount === 1 && !sale.isCancelled) {
+  if (paidCount === 1 && !isWithdrawn(sale)) {
     const status = describeOutcome(sale.walletCoins && sale.outcome !== "duplicate" ? { outcome: "final" } : sale);
     const tipText = computeTip(sale) > 0n ? ` The payment includes a tip of ${formatAmount(computeTip(sale))}.` : "";
     return { ...status, detail: status.detail + tipText + remark };
@@ -106,11 +106,16 @@ function describePaidSale(sale: StoredSale): Status {
   return { state, headline, detail: `Verified. ${state === "refund" ? advice : "You have marked it as settled."}${remark}` };
 }
 
+function describeFurtherPayment(sale: StoredSale): string {
+  if (isUnresolved(sale)) return " A further payment is not confirmed yet, and may be charged as well.";
+  return sale.otherAmounts && sale.outcome === "refused" ? " A further payment is refused, and can never be charged." : "";
+}
+
 function describeOtherAmounts(sale: StoredSale): Status {
   const total = computePaidAmount(sale);
   const headline = `Paid ${formatAmount(total)} for ${formatAmount(sale.request.amount)}`;
   const advice = isRefundOwed(sale) ? "Do not charge the whole price again. Settle any difference with the customer." : "You have marked it as settled.";
-  const remark = isUnresolved(sale) ? " A further payment is not confirmed yet, and may be charged as well." : "";
+  const remark = describeFurtherPayment(sale);
   return { state: isRefundOwed(sale) ? "refund" : "final", headline, detail: `Verified: a payment for this sale has another amount. ${advice}${remark}` };
 }
 
@@ -152,7 +157,7 @@ function describeDebts(sale: StoredSale): string {
 function describeRefunds(sale: StoredSale, paid: Status): Status {
   const [pendingAmount, refundedAmount] = [addRefunds(sale, ({ outcome }) => !outcome), addRefunds(sale, ({ outcome }) => outcome === "final")];
   const [refusedAmount, debtText] = [listDebts(sale).reduce((sum, debt) => sum + debt.refusedAmount, 0n), describeDebts(sale)];
-  const remark = debtText + (isUnresolved(sale) ? " A further payment is not confirmed yet, and may be charged as well." : "");
+  const remark = debtText + describeFurtherPayment(sale);
   if (pendingAmount > 0n) {
     return { state: "pending", headline: `Refunding ${formatAmount(pendingAmount)}`, detail: `Not confirmed yet. Do not refund it in another way. The result appears by itself.${debtText && ` Until then:${debtText}`}` };
   }
@@ -161,14 +166,16 @@ function describeRefunds(sale: StoredSale, paid: Status): Status {
   }
   if (refundedAmount === 0n) return { ...paid, state: debtText ? "refund" : paid.state, detail: paid.detail + debtText };
   const headline = `Refunded ${formatAmount(refundedAmount)} of ${formatAmount(computePaidAmount(sale))}`;
-  if (!debtText && !sale.isCancelled && isCorrected(sale)) {
+  if (!debtText && !isWithdrawn(sale) && isCorrected(sale)) {
     return { state: "final", headline, detail: `Verified. The other amount is refunded and the price is paid, so hand over the goods once.${remark}` };
   }
   return { state: debtText ? "refund" : "closed", headline, detail: `Verified.${debtText ? "" : " The customer has received the refund."}${remark}` };
 }
 
 export function describeSale(sale: StoredSale, progress: Progress, check: BalanceCheck, nowMillis: number): Status {
-  if (sale.otherAmounts) return describeRefunds(sale, describeOtherAmounts(sale));
+  // The other amounts need nothing more, and do not pay the sale.
+  const isDecidedByPayment = sale.payment && countFinalPayments(sale) === 0 && !isPriceHeld(sale) && !isRefundOwed(sale) && !hasPendingRefund(sale);
+  if (sale.otherAmounts && !isDecidedByPayment) return describeRefunds(sale, describeOtherAmounts(sale));
   if (countFinalPayments(sale) > 0) return describeRefunds(sale, describePaidSale(sale));
   if (sale.outcome && (check.hasFailed || check.unverifiedAmount >= sale.request.amount)) {
     return { state: "unknown", headline: "Cannot check", detail: `${describeOutcome(sale).detail} But the customer's wallet may have sent another. Ask for its receipt before you charge again.` };

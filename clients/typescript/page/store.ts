@@ -13,6 +13,8 @@ export interface StoredSale {
   payment?: SignedPayment;
   isCancelled?: boolean;
   cancelledAtMillis?: number;
+  /** The cashier had seen it paid, so the cancellation concerns only a further payment. */
+  wasPaidBeforeCancellation?: boolean;
   /** The getPaymentKey of each payment for which the cashier has confirmed that no refund is owed. */
   settledKeys?: string[];
   /** The amounts of refused refunds that the cashier has settled in another way, by getPaymentKey. */

@@ -2,7 +2,7 @@ import { type Key, SaleMismatchError, type SignedPayment, createSecret, deriveRe
 import { checkSale, hasValidSignature } from "../src/payment.js";
 import { SaleAlerts } from "./alerts.js";
 import { computePaidAmount } from "./amounts.js";
-import { settleDebts } from "./debts.js";
+import { cancelSale, settleDebts } from "./debts.js";
 import type { Devnet } from "./devnet.js";
 import { MessageError, NETWORK_ERROR_TEXT, REFUND_NETWORK_ERROR_TEXT, type Status, describeError, getElement, parseTypedAmount, setText, showStatus } from "./dom.js";
 import type { Faucet } from "./faucet.js";
@@ -195,7 +195,8 @@ export class Till {
   }
 
   async #cancelSale(): Promise<void> {
-    await this.store.updateSale(this.#selectedReference!, () => ({ isCancelled: true, cancelledAtMillis: this.devnet.getTimeMillis() }));
+    const change = cancelSale(this.#getSelectedSale()!, this.devnet.getTimeMillis());
+    await this.store.updateSale(this.#selectedReference!, () => change);
   }
 
   #renderTill(): void {

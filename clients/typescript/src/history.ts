@@ -1,5 +1,5 @@
 // Reads the payments of an account from one archive. internal/statement does the same.
-import { type BalanceProof, type History, type Page, verifyHistory } from "./history_proof.js";
+import { type BalanceProof, type History, type Page, verifyCertifiedHeader, verifyHistory } from "./history_proof.js";
 import { sanitizeCode } from "./http.js";
 import type { ReadAccess } from "./read_access.js";
 import { requireThat } from "./reader.js";
@@ -86,13 +86,14 @@ export class ArchiveReader {
     return history;
   }
 
-  /** Yields the consecutive histories after afterNumber until the stream ends. */
-  async *readStream(afterNumber: number): AsyncGenerator<History> {
+  /** Yields the consecutive histories after afterNumber until the stream ends. An account that does not exist has none, so onAbsence gets the verified snapshot root of afterNumber. */
+  async *readStream(afterNumber: number, onAbsence: (snapshotRoot: string) => void): AsyncGenerator<History> {
     const newestNumber = (await this.#fetchRanges()).at(-1)?.last_checkpoint ?? 0;
     let opening = await this.#fetchRoute<BalanceProof>(`balances/${afterNumber}`).catch((error: Error) => {
       if (error.message !== ACCESS_DENIED_MESSAGE || newestNumber >= afterNumber) throw error;
       throw new Error(`the archive is behind checkpoint ${afterNumber}, and can lack a replacement of the key: ${error.message}`);
     });
+    if (!opening.proof && afterNumber > 0) onAbsence((await verifyCertifiedHeader(this.updater.network, opening, afterNumber)).checkpoint.snapshotRoot);
     const readEvent = await this.#openRoute<Page>(`events?from=${afterNumber + 1}`, "data:");
     const readNextPage = async () => (await readEvent()) ?? Promise.reject(new Error("the stream has ended within a range"));
     for (const endMillis = performance.now() + STREAM_LIFETIME_MILLIS; performance.now() < endMillis; ) {

@@ -61,16 +61,19 @@ export async function followHistory(
 ): Promise<void> {
   const failures = gateways.map((gateway) => new ArchiveFailure(gateway));
   let closingRoot: string | undefined;
+  const checkOpening = (snapshotRoot: string) => {
+    if (closingRoot === undefined || snapshotRoot === closingRoot) return;
+    throw new HistoryReplacedError("the network has replaced checkpoints that were already reported; compare the stored payments with a new statement before following again: " +
+      `checkpoint ${afterNumber} has the snapshot root ${snapshotRoot}, expected ${closingRoot}`);
+  };
   /** Returns the failure of gateway, and throws the errors that end the follower. */
   const followArchive = (gateway: string) => runWithTimeout(REQUEST_TIMEOUT_MILLIS, signal, async (streamSignal, restartTimeout) => {
-    for (const stream = new ArchiveReader(updater, gateway, access, streamSignal, restartTimeout).readStream(afterNumber); ; ) {
+    for (const stream = new ArchiveReader(updater, gateway, access, streamSignal, restartTimeout).readStream(afterNumber, checkOpening); ; ) {
       const next = await stream.next().catch((error: Error) => ({ done: true as const, value: error }));
+      if (next.value instanceof HistoryReplacedError) throw next.value;
       if (next.done || signal?.aborted) return next.value instanceof Error ? next.value : undefined;
       const { opening, closing } = next.value;
-      if (closingRoot !== undefined && opening.snapshotRoot !== closingRoot) {
-        throw new HistoryReplacedError("the network has replaced checkpoints that were already reported; compare the stored payments with a new statement before following again: " +
-          `checkpoint ${afterNumber} has the snapshot root ${opening.snapshotRoot}, expected ${closingRoot}`);
-      }
+      checkOpening(opening.snapshotRoot);
       for (const failure of failures) failure.recordSuccess(gateway);
       [afterNumber, closingRoot] = [closing.checkpoint, closing.snapshotRoot];
       await onHistory(next.value);

@@ -51,7 +51,7 @@ export interface Page {
 
 const MAX_PAYMENT_COUNT = 2 ** 20;
 
-async function verifyCertifiedHeader(network: Network, { header: text, certificate }: CertifiedHeader, number: number): Promise<Header> {
+export async function verifyCertifiedHeader(network: Network, { header: text, certificate }: CertifiedHeader, number: number): Promise<Header> {
   const header = await decodeHeader(network, text);
   requireThat(header.checkpoint.number === number, `header has the number ${header.checkpoint.number}, expected ${number}`);
   await network.chain.verifyHeader(header, decodeBase64(certificate));

@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { ArchiveReader } from "../dist/history.js";
 import { followHistory } from "../dist/history_follower.js";
 import { Client, HistoryReplacedError } from "../dist/index.js";
-import { network } from "./fixture.js";
+import { certifyHeader, network } from "./fixture.js";
 
 const [ARCHIVE, OTHER] = ["http://archive.invalid", "http://other.invalid"];
 const createHistory = (number, openingRoot, closingRoot) => ({ opening: { checkpoint: number, snapshotRoot: openingRoot }, closing: { checkpoint: number + 1, snapshotRoot: closingRoot }, payments: [] });
@@ -25,6 +25,15 @@ test("a follower reports a replaced history (KB1773)", async (context) => {
   const histories = [createHistory(0, "a", "b"), createHistory(1, "b", "c"), createHistory(2, "other c", "d")];
   const onHistory = ({ closing }) => assert.ok(closing.checkpoint < 3);
   await assert.rejects(followResults(context, [ARCHIVE], (_, afterNumber) => histories[afterNumber], onHistory), HistoryReplacedError);
+});
+
+test("a follower reports a restore that has lost its account (KB2008)", async (context) => {
+  context.mock.method(globalThis, "fetch", async (url) => (url.includes("/balances/") ? Response.json(certifyHeader({ number: 1 })) : new Response("")));
+  const { readStream } = ArchiveReader.prototype;
+  context.mock.method(ArchiveReader.prototype, "readStream", async function* (afterNumber, ...others) {
+    yield* afterNumber === 0 ? [createHistory(0, "a", "b")] : readStream.call(this, afterNumber, ...others);
+  });
+  await assert.rejects(followHistory(updater, [ARCHIVE], access, 0, () => {}, { signal: AbortSignal.timeout(10_000) }), HistoryReplacedError);
 });
 
 test("a follower reports a denied access while a gateway is down (KB1522)", { timeout: 60_000 }, async (context) => {

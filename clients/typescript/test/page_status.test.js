@@ -10,7 +10,7 @@ const directory = mkdtempSync(join(tmpdir(), "voltra-page-"));
 cpSync(new URL("../../../internal/terminalpage/static/generated", import.meta.url), directory, { recursive: true });
 writeFileSync(join(directory, "package.json"), '{"type": "module"}');
 const { computePaidAmount, computeRefundableAmount, getPaymentKey } = await import(pathToFileURL(join(directory, "page/amounts.js")));
-const { classifyRefund, listDebts, settleDebts } = await import(pathToFileURL(join(directory, "page/debts.js")));
+const { cancelSale, classifyRefund, listDebts, settleDebts } = await import(pathToFileURL(join(directory, "page/debts.js")));
 const { computeRefundedBounds } = await import(pathToFileURL(join(directory, "page/refunds.js")));
 const { describeSale } = await import(pathToFileURL(join(directory, "page/status.js")));
 rmSync(directory, { recursive: true });
@@ -175,4 +175,24 @@ test("a pending refund is never certain to be in the balance", () => {
   const refunds = [{ outcome: "final", epoch: 7 }, { outcome: "final", epoch: 8 }, {}, { outcome: "refused" }].map((fields, index) => ({ ...fields, createdAtMillis: 0, payment: { amount: 10n ** BigInt(index) } }));
   assert.equal(computeRefundedBounds([{ refunds }], 7, 1000), undefined);
   assert.deepEqual(computeRefundedBounds([{ refunds }], 7, 600_000), { minAmount: 1n, maxAmount: 111n });
+});
+
+test("KB2009: a refund of the excess keeps that payment as the purchase", () => {
+  assert.equal(formatDebts(runSteps("pay a 2000, pay b 3000")), "a 1500, b 3000");
+  assert.equal(formatDebts(runSteps("pay a 2000, pay b 3000, refund a 1500, final 0")), "b 3000");
+});
+
+test("KB2010: a further payment decides the status of a sale whose other amount does not pay it", () => {
+  const describeState = (steps, outcome) => describeSale({ ...runSteps(steps), payment: {}, outcome }, {}, { unverifiedAmount: 0n }, 0);
+  for (const steps of ["pay a 200, settle", "pay a 200, refund a 200, final 0"]) {
+    assert.deepEqual([undefined, "refused"].map((outcome) => describeState(steps, outcome).headline), ["Pending", "Not paid"], steps);
+  }
+  for (const steps of ["pay a 200", "pay a 700, settle", "pay a 200, refund a 100, final 0"]) assert.match(describeState(steps, "refused").detail, /further payment is refused/, steps);
+});
+
+test("KB2011: the cancellation of a second payment leaves the sale paid", () => {
+  const paid = runSteps("pay a 500");
+  const cancelled = { ...paid, ...cancelSale(paid, 0), payment: {}, outcome: "refused" };
+  assert.deepEqual([cancelled.isCancelled, formatDebts(cancelled), describeSale(cancelled, {}, {}, 0).headline], [true, "", "Final"]);
+  assert.equal(formatDebts({ ...paid, ...cancelSale(runSteps("cancel"), 0) }), "a 500");
 });

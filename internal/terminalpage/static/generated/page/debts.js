@@ -15,6 +15,15 @@ function listSettledKeys(sale, entries) {
     const listFirstKeys = (isMatching, count = 0) => entries.filter((entry) => entry.isMatching === isMatching).slice(0, count).map(({ key }) => key);
     return sale.settledKeys ?? [...listFirstKeys(true, sale.settledCount), ...listFirstKeys(false, sale.settledOtherCount)];
 }
+export function cancelSale(shown, nowMillis) {
+    return { isCancelled: true, cancelledAtMillis: nowMillis, wasPaidBeforeCancellation: isPriceHeld(shown) };
+}
+export function isWithdrawn(sale) {
+    return sale.isCancelled === true && !sale.wasPaidBeforeCancellation;
+}
+export function isPriceHeld(sale) {
+    return listPurchaseCandidates(sale, listPaidEntries(sale)).length > 0;
+}
 function listPurchaseCandidates(sale, entries) {
     return entries.filter((entry) => entry.amount >= sale.request.amount && computeHeldAmount(sale, entry) > 0n);
 }
@@ -27,9 +36,13 @@ function findReturnedPurchase(sale, entries) {
     return entries.find((entry, index) => entry.amount >= sale.request.amount && !isRejected(sale, entry) && listRefunds(sale, entry.key).some(({ isOfPurchase = index === 0 }) => isOfPurchase));
 }
 function findPurchase(sale, entries) {
-    if (sale.isCancelled)
+    if (isWithdrawn(sale))
         return undefined;
-    const addAttempts = ({ key }) => addRefunds(sale, ({ paymentKey }) => paymentKey === key);
+    const isExcess = ({ amount, isMatching }, refundedAmount) => !isMatching && refundedAmount === amount - sale.request.amount;
+    const addAttempts = (entry) => {
+        const total = addRefunds(sale, ({ paymentKey }) => paymentKey === entry.key);
+        return isExcess(entry, total) ? 0n : total;
+    };
     return findReturnedPurchase(sale, entries) ?? listPurchaseCandidates(sale, entries).sort((left, right) => Number(addAttempts(left) - addAttempts(right)))[0];
 }
 function computeRefusedAmount(sale, key) {
@@ -68,7 +81,7 @@ export function findAmbiguousPayment(sale) {
     return partlyRefunded && { entry, partlyRefunded };
 }
 export function isUnderpaid(sale) {
-    return !sale.isCancelled && listPaidEntries(sale).every(({ amount }) => amount < sale.request.amount);
+    return !isWithdrawn(sale) && listPaidEntries(sale).every(({ amount }) => amount < sale.request.amount);
 }
 export function classifyRefund(sale, key, amount) {
     const isOfPurchase = listPurchaseCandidates(sale, listPaidEntries(sale)).every((entry) => entry.key === key);

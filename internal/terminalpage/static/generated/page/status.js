@@ -1,6 +1,6 @@
 import { formatAmount } from "../src/index.js";
 import { addRefunds, computePaidAmount, computeTip, countFinalPayments } from "./amounts.js";
-import { findAmbiguousPayment, isCorrected, isUnderpaid, listDebts } from "./debts.js";
+import { findAmbiguousPayment, isCorrected, isPriceHeld, isUnderpaid, isWithdrawn, listDebts } from "./debts.js";
 const MAX_CHECK_AGE_MILLIS = 10_000;
 const CAUSE_TEXTS = {
     insufficient_funds: "The customer has insufficient funds.",
@@ -63,7 +63,7 @@ export function describeProgress({ notice, isOverdue }, isCancelled = false) {
 function describePaidSale(sale) {
     const [paidCount, state] = [countFinalPayments(sale), isRefundOwed(sale) ? "refund" : "final"];
     const remark = isUnresolved(sale) ? " A second payment is not confirmed yet, and may be charged as well." : "";
-    if (paidCount === 1 && !sale.isCancelled) {
+    if (paidCount === 1 && !isWithdrawn(sale)) {
         const status = describeOutcome(sale.walletCoins && sale.outcome !== "duplicate" ? { outcome: "final" } : sale);
         const tipText = computeTip(sale) > 0n ? ` The payment includes a tip of ${formatAmount(computeTip(sale))}.` : "";
         return { ...status, detail: status.detail + tipText + remark };
@@ -73,11 +73,16 @@ function describePaidSale(sale) {
         : ["Paid but cancelled", "Hand over the goods, or refund the payment."];
     return { state, headline, detail: `Verified. ${state === "refund" ? advice : "You have marked it as settled."}${remark}` };
 }
+function describeFurtherPayment(sale) {
+    if (isUnresolved(sale))
+        return " A further payment is not confirmed yet, and may be charged as well.";
+    return sale.otherAmounts && sale.outcome === "refused" ? " A further payment is refused, and can never be charged." : "";
+}
 function describeOtherAmounts(sale) {
     const total = computePaidAmount(sale);
     const headline = `Paid ${formatAmount(total)} for ${formatAmount(sale.request.amount)}`;
     const advice = isRefundOwed(sale) ? "Do not charge the whole price again. Settle any difference with the customer." : "You have marked it as settled.";
-    const remark = isUnresolved(sale) ? " A further payment is not confirmed yet, and may be charged as well." : "";
+    const remark = describeFurtherPayment(sale);
     return { state: isRefundOwed(sale) ? "refund" : "final", headline, detail: `Verified: a payment for this sale has another amount. ${advice}${remark}` };
 }
 function describeRequest(sale, check, nowMillis) {
@@ -116,7 +121,7 @@ function describeDebts(sale) {
 function describeRefunds(sale, paid) {
     const [pendingAmount, refundedAmount] = [addRefunds(sale, ({ outcome }) => !outcome), addRefunds(sale, ({ outcome }) => outcome === "final")];
     const [refusedAmount, debtText] = [listDebts(sale).reduce((sum, debt) => sum + debt.refusedAmount, 0n), describeDebts(sale)];
-    const remark = debtText + (isUnresolved(sale) ? " A further payment is not confirmed yet, and may be charged as well." : "");
+    const remark = debtText + describeFurtherPayment(sale);
     if (pendingAmount > 0n) {
         return { state: "pending", headline: `Refunding ${formatAmount(pendingAmount)}`, detail: `Not confirmed yet. Do not refund it in another way. The result appears by itself.${debtText && ` Until then:${debtText}`}` };
     }
@@ -126,13 +131,14 @@ function describeRefunds(sale, paid) {
     if (refundedAmount === 0n)
         return { ...paid, state: debtText ? "refund" : paid.state, detail: paid.detail + debtText };
     const headline = `Refunded ${formatAmount(refundedAmount)} of ${formatAmount(computePaidAmount(sale))}`;
-    if (!debtText && !sale.isCancelled && isCorrected(sale)) {
+    if (!debtText && !isWithdrawn(sale) && isCorrected(sale)) {
         return { state: "final", headline, detail: `Verified. The other amount is refunded and the price is paid, so hand over the goods once.${remark}` };
     }
     return { state: debtText ? "refund" : "closed", headline, detail: `Verified.${debtText ? "" : " The customer has received the refund."}${remark}` };
 }
 export function describeSale(sale, progress, check, nowMillis) {
-    if (sale.otherAmounts)
+    const isDecidedByPayment = sale.payment && countFinalPayments(sale) === 0 && !isPriceHeld(sale) && !isRefundOwed(sale) && !hasPendingRefund(sale);
+    if (sale.otherAmounts && !isDecidedByPayment)
         return describeRefunds(sale, describeOtherAmounts(sale));
     if (countFinalPayments(sale) > 0)
         return describeRefunds(sale, describePaidSale(sale));

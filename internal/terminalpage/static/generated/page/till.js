@@ -2,7 +2,7 @@ import { SaleMismatchError, createSecret, deriveReference, formatAmount, formatR
 import { checkSale, hasValidSignature } from "../src/payment.js";
 import { SaleAlerts } from "./alerts.js";
 import { computePaidAmount } from "./amounts.js";
-import { settleDebts } from "./debts.js";
+import { cancelSale, settleDebts } from "./debts.js";
 import { MessageError, NETWORK_ERROR_TEXT, REFUND_NETWORK_ERROR_TEXT, describeError, getElement, parseTypedAmount, setText, showStatus } from "./dom.js";
 import { SaleList, formatSummary } from "./list.js";
 import { Refunds } from "./refunds.js";
@@ -185,7 +185,8 @@ export class Till {
             throw new MessageError("This sale takes no further payment. Nothing was sent.");
     }
     async #cancelSale() {
-        await this.store.updateSale(this.#selectedReference, () => ({ isCancelled: true, cancelledAtMillis: this.devnet.getTimeMillis() }));
+        const change = cancelSale(this.#getSelectedSale(), this.devnet.getTimeMillis());
+        await this.store.updateSale(this.#selectedReference, () => change);
     }
     #renderTill() {
         const [sale, nowMillis] = [this.#getSelectedSale(), this.devnet.getTimeMillis()];

@@ -1,4 +1,4 @@
-import { verifyHistory } from "./history_proof.js";
+import { verifyCertifiedHeader, verifyHistory } from "./history_proof.js";
 import { sanitizeCode } from "./http.js";
 import { requireThat } from "./reader.js";
 export const MAX_HISTORY_COUNT = 1000;
@@ -81,13 +81,15 @@ export class ArchiveReader {
         history.payments.reverse();
         return history;
     }
-    async *readStream(afterNumber) {
+    async *readStream(afterNumber, onAbsence) {
         const newestNumber = (await this.#fetchRanges()).at(-1)?.last_checkpoint ?? 0;
         let opening = await this.#fetchRoute(`balances/${afterNumber}`).catch((error) => {
             if (error.message !== ACCESS_DENIED_MESSAGE || newestNumber >= afterNumber)
                 throw error;
             throw new Error(`the archive is behind checkpoint ${afterNumber}, and can lack a replacement of the key: ${error.message}`);
         });
+        if (!opening.proof && afterNumber > 0)
+            onAbsence((await verifyCertifiedHeader(this.updater.network, opening, afterNumber)).checkpoint.snapshotRoot);
         const readEvent = await this.#openRoute(`events?from=${afterNumber + 1}`, "data:");
         const readNextPage = async () => (await readEvent()) ?? Promise.reject(new Error("the stream has ended within a range"));
         for (const endMillis = performance.now() + STREAM_LIFETIME_MILLIS; performance.now() < endMillis;) {

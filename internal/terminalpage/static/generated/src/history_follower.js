@@ -38,16 +38,21 @@ class ArchiveFailure {
 export async function followHistory(updater, gateways, access, afterNumber, onHistory, { signal, onFailure }) {
     const failures = gateways.map((gateway) => new ArchiveFailure(gateway));
     let closingRoot;
+    const checkOpening = (snapshotRoot) => {
+        if (closingRoot === undefined || snapshotRoot === closingRoot)
+            return;
+        throw new HistoryReplacedError("the network has replaced checkpoints that were already reported; compare the stored payments with a new statement before following again: " +
+            `checkpoint ${afterNumber} has the snapshot root ${snapshotRoot}, expected ${closingRoot}`);
+    };
     const followArchive = (gateway) => runWithTimeout(REQUEST_TIMEOUT_MILLIS, signal, async (streamSignal, restartTimeout) => {
-        for (const stream = new ArchiveReader(updater, gateway, access, streamSignal, restartTimeout).readStream(afterNumber);;) {
+        for (const stream = new ArchiveReader(updater, gateway, access, streamSignal, restartTimeout).readStream(afterNumber, checkOpening);;) {
             const next = await stream.next().catch((error) => ({ done: true, value: error }));
+            if (next.value instanceof HistoryReplacedError)
+                throw next.value;
             if (next.done || signal?.aborted)
                 return next.value instanceof Error ? next.value : undefined;
             const { opening, closing } = next.value;
-            if (closingRoot !== undefined && opening.snapshotRoot !== closingRoot) {
-                throw new HistoryReplacedError("the network has replaced checkpoints that were already reported; compare the stored payments with a new statement before following again: " +
-                    `checkpoint ${afterNumber} has the snapshot root ${opening.snapshotRoot}, expected ${closingRoot}`);
-            }
+            checkOpening(opening.snapshotRoot);
             for (const failure of failures)
                 failure.recordSuccess(gateway);
             [afterNumber, closingRoot] = [closing.checkpoint, closing.snapshotRoot];

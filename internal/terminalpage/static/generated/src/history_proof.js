@@ -7,7 +7,7 @@ import { requireThat } from "./reader.js";
 import { checkPath } from "./receipt.js";
 import { parseUint64 } from "./values.js";
 const MAX_PAYMENT_COUNT = 2 ** 20;
-async function verifyCertifiedHeader(network, { header: text, certificate }, number) {
+export async function verifyCertifiedHeader(network, { header: text, certificate }, number) {
     const header = await decodeHeader(network, text);
     requireThat(header.checkpoint.number === number, `header has the number ${header.checkpoint.number}, expected ${number}`);
     await network.chain.verifyHeader(header, decodeBase64(certificate));
