@@ -41,7 +41,7 @@ type BatchResult struct {
 
 // SubmitBatch is Submit for any number of payments, in any order, at a fraction of the cost. The result has one element for each
 // entry, at the same index. A payment that fails affects only the later sequence numbers of its payer.
-// An unfunded payment is refused only once the entries that pay its payer have their results; of two that wait for each other, the first is.
+// An unfunded payment is refused only once the entries that pay its payer have outcomes, and stays unknown with one of them; of two that wait for each other, the first is.
 // One that is too small to create its payee waits for the entries that pay that.
 //
 // Up to 64 payments share a request, and up to 32 requests are open. Without a deadline of ctx, each gets Config.Timeout.

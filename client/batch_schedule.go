@@ -36,12 +36,14 @@ type batchAccount struct {
 	held    []*batchPayment
 	// hasGap means that a debit has waited for an earlier sequence number until its timeout.
 	hasGap bool
+	// hasUnknownCredit means that a credit has ended without an outcome, so a repeat of the batch can still apply it.
+	hasUnknownCredit bool
 }
 
 // batchSchedule decides when each payment of a batch is sent. clients/typescript/src/batch_schedule.ts does the same. It keeps two rules:
 //
 //   - Only a submission of its own can void a payment, and that starts after the credits of its payer are settled,
-//     and those that can create its payee if it is too small for that.
+//     and those that can create its payee if it is too small for that. It sends no void if one of those has no outcome.
 //   - The payments behind a blocked one are in no request, so they delay no other payer.
 type batchSchedule struct {
 	queue          []*batchPayment // the next one is last
@@ -143,6 +145,8 @@ func (s *batchSchedule) separatePayment(left *batchPayment) {
 	if left.isAlone = left.findAwaited() == nil; !left.isAlone {
 		left.payer.blocker, left.payer.held = left, append(left.payer.held, left)
 		s.waiting[left.payer] = true
+	} else {
+		left.omitsVoid = left.payer.hasUnknownCredit || left.isTooSmall && left.payee.hasUnknownCredit
 	}
 }
 
@@ -164,6 +168,7 @@ func (s *batchSchedule) settlePayment(settled *batchPayment, hasGap bool) {
 	settled.isSettled = true
 	s.unsettledCount--
 	settled.payee.settledCreditCount++
+	settled.payee.hasUnknownCredit = settled.payee.hasUnknownCredit || settled.result.Evidence == "" && settled.payee != settled.payer
 	if payer := settled.payer; payer.blocker == settled {
 		payer.hasGap = hasGap
 		s.releaseHeld(payer)

@@ -190,3 +190,20 @@ func TestBatchGivesTheResultsOfTheSharedTraces(t *testing.T) {
 		})
 	}
 }
+
+// KB2012. Without a deadline, each step has its own timeout, so the credit ends first.
+func TestBatchVoidsNoPaymentBehindAnUnknownCredit(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		payee := payment.NewKey([32]byte{2})
+		credit, _ := payerKey.Sign(f.GetID(), payment.Payment{Sequence: 1, Payee: payee.GetAddress(), Amount: 500, ExpiresAt: 4e9})
+		debit, _ := payee.Sign(f.GetID(), payment.Payment{Payee: shop, Amount: 1200, ExpiresAt: 4e9})
+		ledger := f.newTraceLedger()
+		c := f.newClient(t, ledger.ServeHTTP)
+		c.config.TrustGateways = true
+		for _, result := range c.SubmitBatch(t.Context(), []BatchEntry{{&credit, ExpectAnySale()}, {&debit, ExpectAnySale()}}) {
+			require.ErrorAs(t, result.Err, new(*OutcomeUnknownError))
+		}
+		time.Sleep(time.Second)
+		require.Empty(t, ledger.outcomes)
+	})
+}

@@ -52,7 +52,7 @@ func (s *submission) runRequest(request failover.Request, hasDeclined bool) {
 		result, hasDeclined = s.postReservePayment(ctx, request), false
 	} else if void == nil && !hasDeclined {
 		result = s.postBody(ctx, request, "/v1/payments?", s.signed.AppendJSON(nil))
-		hasDeclined = s.recordDecline(ctx, request.Gateway, result.err)
+		hasDeclined = !s.omitsVoid && s.recordDecline(ctx, request.Gateway, result.err)
 		request.Wait = max(time.Until(waitEnd), 0)
 		if failure, hasStatus := errors.AsType[*statusError](result.err); hasStatus && failure.Code == "expired" {
 			void = s.expiryVoid

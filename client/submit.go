@@ -62,6 +62,9 @@ var (
 
 // submission is one call of Submit or of a cancellation. Its requests can outlive the call.
 type submission struct {
+	// omitsVoid keeps a declined payment open. It is set before the first request.
+	omitsVoid bool
+
 	client         *Client
 	signed         payment.Signed
 	id             payment.ID

@@ -68,16 +68,16 @@ class BatchCall {
         continue;
       }
       const { group, behindGap } = schedule.takeGroup(this.#groupSize);
-      for (const member of behindGap) this.settleMember(member, Promise.reject(new OutcomeUnknownError(member.paymentId, "it waits for an earlier payment of the payer", GAP_CODE)), true);
+      for (const member of behindGap) this.settleMember(member, Promise.reject(new OutcomeUnknownError(member.paymentId, "it waits for an earlier payment of the payer", GAP_CODE)), true, true);
       if (group.length === 0) continue;
       this.#groupCount++;
       void new PaymentGroup(this, group).awaitResults().then(() => (this.#groupCount--, this.#signalChange()));
     }
   }
 
-  settleMember(member: Member, result: Promise<Result>, hasGap = false): void {
+  settleMember(member: Member, result: Promise<Result>, isUnknown: boolean, hasGap = false): void {
     (member.result = result).catch(() => {}); // submitBatch reports it.
-    this.schedule.settlePayment(member, hasGap);
+    this.schedule.settlePayment(member, isUnknown, hasGap);
     this.#signalChange();
   }
 
@@ -85,10 +85,11 @@ class BatchCall {
   submitAlone(member: Member): void {
     if (this.#aloneCount === MAX_CONCURRENT_GROUPS * this.#groupSize) return void this.#aloneQueue.push(member);
     this.#aloneCount++;
+    member.submission.omitsVoid = this.schedule.hasUnknownCredit(member);
     const result = member.submission.awaitResult();
-    void result.then(() => false, (error) => error instanceof OutcomeUnknownError && error.code === GAP_CODE).then((hasGap) => {
+    void result.then(() => undefined, (error) => (error instanceof OutcomeUnknownError ? error : undefined)).then((unknown) => {
       this.#aloneCount--;
-      this.settleMember(member, result, hasGap);
+      this.settleMember(member, result, unknown !== undefined, unknown?.code === GAP_CODE);
       if (this.#aloneQueue.length > 0) this.submitAlone(this.#aloneQueue.shift()!);
     });
   }
@@ -122,7 +123,7 @@ class PaymentGroup {
     for (; verdict.kind === "verified" && this.#open.size > 0; verdict = await runAttempt()) await waitMillis(this.#resumeDelayMillis, this.#completion.signal);
     signal?.removeEventListener("abort", endAttempt);
     const detail = verdict.kind === "unknown" ? verdict.detail : "";
-    for (const member of this.#open) this.call.settleMember(member, member.submission.buildResult({ kind: "unknown", detail }));
+    for (const member of this.#open) this.call.settleMember(member, member.submission.buildResult({ kind: "unknown", detail }), true);
     this.#open.clear();
   }
 
@@ -130,7 +131,7 @@ class PaymentGroup {
   #recordAnswer(member: Member, answer: Awaited<ReturnType<Submission["verifyClaim"]>>, line: JsonResponse["body"]): void {
     const { call } = this;
     if (!this.#open.has(member)) return;
-    if (answer.kind === "verified") call.settleMember(member, member.submission.buildResult(answer));
+    if (answer.kind === "verified") call.settleMember(member, member.submission.buildResult(answer), false);
     else if (answer.kind === "failed" || line.forgotten) call.schedule.separatePayment(Object.assign(member, { isTooSmall: (line.problem as JsonResponse["body"] | undefined)?.code === "deposit_too_small" }));
     else if (line.behind_gap !== true || !call.schedule.recordGap(member)) return;
     this.#open.delete(member);

@@ -32,6 +32,8 @@ interface Account<T> {
   held: T[];
   /** A debit has waited for an earlier sequence number until its timeout. */
   hasGap?: boolean;
+  /** A credit has ended without an outcome, so a repeat of the batch can still apply it. */
+  hasUnknownCredit?: boolean;
 }
 
 function findUnsettled<T extends ScheduledPayment>(payments: T[]): T | undefined {
@@ -99,7 +101,7 @@ export class BatchSchedule<T extends ScheduledPayment> {
   }
 
   /** Records that a payment has its result. hasGap means that this is unknown because of a gap. */
-  settlePayment(settled: T, hasGap: boolean): void {
+  settlePayment(settled: T, isUnknown: boolean, hasGap: boolean): void {
     settled.isSettled = true;
     this.unsettledCount--;
     const payer = this.#getPayer(settled);
@@ -109,7 +111,13 @@ export class BatchSchedule<T extends ScheduledPayment> {
     }
     const payee = this.#getPayee(settled);
     payee.settledCreditCount++;
+    payee.hasUnknownCredit ||= isUnknown && payee !== payer;
     this.#releaseIfFunded(payee);
+  }
+
+  /** Reports whether an entry without an outcome can still make debit payable. */
+  hasUnknownCredit(debit: T): boolean {
+    return Boolean(this.#getPayer(debit).hasUnknownCredit || (debit.isTooSmall && this.#getPayee(debit).hasUnknownCredit));
   }
 
   /** Ends the waits for later credits in each cycle of waiting accounts that no running submission can fund. The caller has nothing left to send, and no open group. */

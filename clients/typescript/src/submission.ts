@@ -110,6 +110,8 @@ export class Submission {
   #declineCode = "";
   #isUnpayable = false;
   #clockRemark = "";
+  /** Keeps a declined payment open. */
+  omitsVoid = false;
   #isContested = false;
   #isBehindGap = false;
   #isDeclineReported = false;
@@ -239,7 +241,7 @@ export class Submission {
         return "kind" in observed ? observed : classifyStatus(observed);
       }
       // If the payment is funded after all, an honest gateway treats an unpayable void as its submission.
-      const nextBody = UNPAYABLE_CODES.includes(code) ? formatUnpayableVoid(this.signed) : code === "expired" ? this.hooks.expiryVoidBody : undefined;
+      const nextBody = UNPAYABLE_CODES.includes(code) && !this.omitsVoid ? formatUnpayableVoid(this.signed) : code === "expired" ? this.hooks.expiryVoidBody : undefined;
       if (voidBody || !nextBody) return { kind: "failed", detail: `HTTP ${status} ${code}` };
       this.#voidRecipients.set(gateway, nextBody);
       return await this.#sendRequest(gateway, maxWaitMillis, signal, restartTimeout);

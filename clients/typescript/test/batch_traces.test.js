@@ -74,3 +74,13 @@ test("a replaced request with the last epoch 0 is malformed, as at a gateway", a
   parsePayment(JSON.stringify({ ...fields, replaces: `${"0".repeat(47)}1` }));
   assert.throws(() => parsePayment(JSON.stringify({ ...fields, replaces: "0".repeat(48) })), /last_epoch/);
 });
+
+test("KB2012: a batch voids no payment behind an unknown credit", async (context) => {
+  const [payee, outcomes] = [await Key.deriveTestWallet(2), new Map()];
+  const sales = [{ ...sale, payee: payee.address, amount: 500n }, { ...sale, amount: 1200n }];
+  const signed = [await payer.signPayment(network.id, { ...sales[0], sequence: 1n, expiresAt: 4e9 }), await payee.signPayment(network.id, { ...sales[1], sequence: 0n, expiresAt: 4e9 })];
+  context.mock.method(globalThis, "fetch", createLedger(outcomes, []));
+  const client = new Client({ network, gateways: ["http://gateway.invalid"], trustGateways: true });
+  const results = await client.submitBatch(sales.map((fields, index) => ({ sale: fields, signed: signed[index] })), { timeoutMillis: 1000 });
+  assert.deepEqual([results.map(({ reason }) => reason.name), outcomes.size], [["OutcomeUnknownError", "OutcomeUnknownError"], 0]);
+});

@@ -54,26 +54,27 @@ class BatchCall {
             }
             const { group, behindGap } = schedule.takeGroup(this.#groupSize);
             for (const member of behindGap)
-                this.settleMember(member, Promise.reject(new OutcomeUnknownError(member.paymentId, "it waits for an earlier payment of the payer", GAP_CODE)), true);
+                this.settleMember(member, Promise.reject(new OutcomeUnknownError(member.paymentId, "it waits for an earlier payment of the payer", GAP_CODE)), true, true);
             if (group.length === 0)
                 continue;
             this.#groupCount++;
             void new PaymentGroup(this, group).awaitResults().then(() => (this.#groupCount--, this.#signalChange()));
         }
     }
-    settleMember(member, result, hasGap = false) {
+    settleMember(member, result, isUnknown, hasGap = false) {
         (member.result = result).catch(() => { });
-        this.schedule.settlePayment(member, hasGap);
+        this.schedule.settlePayment(member, isUnknown, hasGap);
         this.#signalChange();
     }
     submitAlone(member) {
         if (this.#aloneCount === MAX_CONCURRENT_GROUPS * this.#groupSize)
             return void this.#aloneQueue.push(member);
         this.#aloneCount++;
+        member.submission.omitsVoid = this.schedule.hasUnknownCredit(member);
         const result = member.submission.awaitResult();
-        void result.then(() => false, (error) => error instanceof OutcomeUnknownError && error.code === GAP_CODE).then((hasGap) => {
+        void result.then(() => undefined, (error) => (error instanceof OutcomeUnknownError ? error : undefined)).then((unknown) => {
             this.#aloneCount--;
-            this.settleMember(member, result, hasGap);
+            this.settleMember(member, result, unknown !== undefined, unknown?.code === GAP_CODE);
             if (this.#aloneQueue.length > 0)
                 this.submitAlone(this.#aloneQueue.shift());
         });
@@ -107,7 +108,7 @@ class PaymentGroup {
         signal?.removeEventListener("abort", endAttempt);
         const detail = verdict.kind === "unknown" ? verdict.detail : "";
         for (const member of this.#open)
-            this.call.settleMember(member, member.submission.buildResult({ kind: "unknown", detail }));
+            this.call.settleMember(member, member.submission.buildResult({ kind: "unknown", detail }), true);
         this.#open.clear();
     }
     #recordAnswer(member, answer, line) {
@@ -115,7 +116,7 @@ class PaymentGroup {
         if (!this.#open.has(member))
             return;
         if (answer.kind === "verified")
-            call.settleMember(member, member.submission.buildResult(answer));
+            call.settleMember(member, member.submission.buildResult(answer), false);
         else if (answer.kind === "failed" || line.forgotten)
             call.schedule.separatePayment(Object.assign(member, { isTooSmall: line.problem?.code === "deposit_too_small" }));
         else if (line.behind_gap !== true || !call.schedule.recordGap(member))

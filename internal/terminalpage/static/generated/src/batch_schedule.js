@@ -60,7 +60,7 @@ export class BatchSchedule {
             payer.blocker = first;
         return first === blocked || this.#holdIfBlocked(blocked);
     }
-    settlePayment(settled, hasGap) {
+    settlePayment(settled, isUnknown, hasGap) {
         settled.isSettled = true;
         this.unsettledCount--;
         const payer = this.#getPayer(settled);
@@ -70,7 +70,11 @@ export class BatchSchedule {
         }
         const payee = this.#getPayee(settled);
         payee.settledCreditCount++;
+        payee.hasUnknownCredit ||= isUnknown && payee !== payer;
         this.#releaseIfFunded(payee);
+    }
+    hasUnknownCredit(debit) {
+        return Boolean(this.#getPayer(debit).hasUnknownCredit || (debit.isTooSmall && this.#getPayee(debit).hasUnknownCredit));
     }
     breakCycles() {
         for (const account of this.#waiting) {

@@ -38,6 +38,7 @@ export class Submission {
     #declineCode = "";
     #isUnpayable = false;
     #clockRemark = "";
+    omitsVoid = false;
     #isContested = false;
     #isBehindGap = false;
     #isDeclineReported = false;
@@ -161,7 +162,7 @@ export class Submission {
                 const observed = await this.#postBody(gateway, undefined, maxWaitMillis, signal, restartTimeout, false, "payment");
                 return "kind" in observed ? observed : classifyStatus(observed);
             }
-            const nextBody = UNPAYABLE_CODES.includes(code) ? formatUnpayableVoid(this.signed) : code === "expired" ? this.hooks.expiryVoidBody : undefined;
+            const nextBody = UNPAYABLE_CODES.includes(code) && !this.omitsVoid ? formatUnpayableVoid(this.signed) : code === "expired" ? this.hooks.expiryVoidBody : undefined;
             if (voidBody || !nextBody)
                 return { kind: "failed", detail: `HTTP ${status} ${code}` };
             this.#voidRecipients.set(gateway, nextBody);
