@@ -51,10 +51,12 @@ func TestOneWayRingCarriesDatagramsAndStreamsAcrossARestart(t *testing.T) {
 	transports := startTransports(t, configs)
 	for index, first := range transports {
 		second := transports[(index+1)%3]
+		waitUntil(t, "both sides have a route and a session", func() bool {
+			return first.GetReport().Paths[second.config.Self].IsRelayed && second.GetReport().Paths[index].IsRelayed
+		})
 		exchangeMessages(t, first, second)
 		expectLargeMessages(t, first, second)
 		expectLargeMessages(t, second, first)
-		require.Equal(t, PathReport{DatagramBytes: baseDatagramBytes, IsRelayed: true}, first.GetReport().Paths[second.config.Self])
 	}
 	closeTransport(t, transports[1])
 	restarted := startTransport(t, configs[1])

@@ -28,12 +28,14 @@ The routers alone, in virtual time, connected every pair after at most these tim
 
 With one faulty relay among three, which dropped all data, 92% of the packets arrived.
 
-**Cost.** While 51 of 130 validators are down, each of the others sends 125 searches of 1,200 bytes a second. A relay forwards at most 32 MiB/s, ahead of its own votes. Relays were not run with more than 5 processes, and the simulator does not model them.
+**Cost.** While 51 of 130 validators are down, each of the others sends 125 searches of 1,200 bytes a second. A relay forwards at most 32 MiB/s, ahead of its own votes. Relays were not run under load or with more than 20 processes, and the simulator does not model them.
 
 **Still open.** A route has at most six relays, so a chain of 9 stays divided. A walk knows no link that a search has not yet passed, so it rarely guesses a long series of one-way links, as in a ring of 8 with no other link.
 A relay's paths must also pass 1,200 bytes, and its binary must have wire version 10.
 
 Both cases of the finder now pass on real processes. In the full ring, 30 of 30 payments were final within 0.5 s.
+Four more networks ran once each behind a packet filter: a bare quorum of 20 in which one had one neighbor, two halves of 20 with one bridge, 11 with no link in both directions, and a one-way ring of 5.
+Every validator had four more checkpoints within 13 s of the cut, and within 11 s of a kill of all. An erased validator caught up in the last three.
 
 **Tests.** `TestPaymentsAndCheckpointsContinueOverRelays` replaces `TestCheckpointsContinueWithThreeOneWayLinks`, whose replicas had no transport. It runs that case, a full ring and a chain on real processes.
 The others are in `internal/transport/router_test.go` and `relay_test.go`. `TestRoutesConnectVerySparseNetworks` is expected to fail.
