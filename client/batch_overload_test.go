@@ -61,9 +61,9 @@ func (g *overloadedGateway) ServeHTTP(writer http.ResponseWriter, request *http.
 	}
 }
 
-// requireOutcomesAfterOverload starts 40 calls with one payment of each of 8 payers, in an overload of 4 s. Each call outlasts it by at least 4 s.
-func requireOutcomesAfterOverload(t *testing.T, sharesPayers bool) {
-	const callCount, payerCount, overloadDuration = 40, 8, 4 * time.Second
+// countUnknownOutcomes starts 40 calls with one payment of each of 8 payers and a timeout of 8 s, in the first 4 s of an overload.
+func countUnknownOutcomes(t *testing.T, sharesPayers bool, overloadDuration time.Duration) (unknownCount int) {
+	const callCount, payerCount, startDuration = 40, 8, 4 * time.Second
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		gateway := &overloadedGateway{traceLedger: f.newTraceLedger(), overloadEnd: time.Now().Add(overloadDuration)}
 		c := f.newClient(t, gateway.ServeHTTP)
@@ -80,8 +80,8 @@ func requireOutcomesAfterOverload(t *testing.T, sharesPayers bool) {
 				signed, _ := payment.NewKey(seed).Sign(f.GetID(), payment.Payment{Sequence: uint64(sequence), Payee: payment.Address{1}, Amount: 1, ExpiresAt: 4e9})
 				entries = append(entries, BatchEntry{&signed, ExpectAnySale()})
 			}
-			calls.Go(func() { results[call] = c.SubmitBatch(limitTime(t, 2*overloadDuration), entries) })
-			time.Sleep(overloadDuration / callCount)
+			calls.Go(func() { results[call] = c.SubmitBatch(limitTime(t, 2*startDuration), entries) })
+			time.Sleep(startDuration / callCount)
 		}
 		calls.Wait()
 		time.Sleep(time.Second) // A request can still be on its way.
@@ -89,20 +89,32 @@ func requireOutcomesAfterOverload(t *testing.T, sharesPayers bool) {
 		for _, result := range failed {
 			require.ErrorAs(t, result.Err, new(*OutcomeUnknownError))
 		}
-		require.LessOrEqual(t, len(failed), 0, "payments with an unknown outcome")
+		unknownCount = len(failed)
 	})
+	return unknownCount
 }
 
 func TestBatchesOfSeparatePayersHaveOutcomesAfterAnOverload(t *testing.T) {
-	requireOutcomesAfterOverload(t, false)
+	require.Zero(t, countUnknownOutcomes(t, false, 4*time.Second))
 }
 
+// KB940. The repetitions cover different orders of the concurrent calls.
 func TestBatchesOfSharedPayersHaveOutcomesAfterAnOverload(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB940", "payments with an unknown outcome") {
+	for range 20 {
+		require.Zero(t, countUnknownOutcomes(t, true, 4*time.Second))
+	}
+}
+
+// Of these 1,600 payments, about 30 stay unknown with separate payers and about 1,000 with shared ones, so the order of the calls cannot change the result.
+func TestBatchesOfSharedPayersHaveOutcomesDuringAnOverload(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB940", "unknown outcomes of shared payers") {
 		return
 	}
-	// The order of the concurrent calls is not seeded, and about half of the runs fail. The first failure ends the test.
-	for range 60 {
-		requireOutcomesAfterOverload(t, true)
+	const maxUnknownCount = 200
+	unknownCounts := map[bool]int{}
+	for run := range 10 {
+		unknownCounts[run%2 == 0] += countUnknownOutcomes(t, run%2 == 0, time.Minute)
 	}
+	require.Less(t, unknownCounts[false], maxUnknownCount, "control with separate payers")
+	require.Less(t, unknownCounts[true], maxUnknownCount, "unknown outcomes of shared payers")
 }

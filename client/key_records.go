@@ -24,20 +24,20 @@ var ErrRecoveryIgnored = errors.New("this recovery account has no effect, becaus
 // ErrRecoveryUnfunded means that the recovery account is in effect, but can lack the minimum first deposit that a replacement costs. Anybody can pay it that.
 var ErrRecoveryUnfunded = errors.New("the recovery account is set, but it is not funded")
 
-// findTransfer returns the request by which a repeated call pays payee once, and whether its payment is pending. sequence is the next one of payee.
+// findTransfer returns the request by which a repeated call pays payee once, and the state of its payment, or 0 without one. sequence is the next one of payee.
 // It skips each earlier payment that is refused, or that has no outcome and cannot apply after checkpoint. So the caller must have seen the need in that checkpoint.
-func (w *Wallet) findTransfer(payee payment.Address, amount, sequence, checkpoint uint64) (request payment.Request, isPending bool, err error) {
+func (w *Wallet) findTransfer(payee payment.Address, amount, sequence, checkpoint uint64) (request payment.Request, state walletstate.State, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.lifetime.Err() != nil {
-		return request, false, ErrWalletClosed
+		return request, 0, ErrWalletClosed
 	}
 	request = payment.Request{Payee: payee, Amount: amount, MinAmount: 1, ExpiresAt: uint64(time.Now().Add(depositLifetime).Unix())}
 	for attempt := uint64(0); ; attempt++ {
 		request.Reference = payment.Reference(binary.BigEndian.AppendUint64([]byte("voltra/k"), attempt<<48|sequence))
 		record, isFound, err := w.findSale(request)
 		if status := record.GetStatus(); err != nil || !isFound || status.IsPaid() || status == payment.StatusPending && record.Signed.LastEpoch > checkpoint {
-			return request, record.State == walletstate.StatePending, err
+			return request, record.State, err
 		}
 	}
 }
@@ -106,11 +106,12 @@ func (w *Wallet) createKeyRecord(ctx context.Context, recordType payment.KeyReco
 	if existing.IsVerified { // Only the outcome of an earlier payment is missing.
 		checkpoint = 0
 	}
-	request, isPending, err := w.findTransfer(record, c.config.Network.minFirstDeposit, 0, checkpoint)
+	request, state, err := w.findTransfer(record, c.config.Network.minFirstDeposit, 0, checkpoint)
+	assignment := keyAssignment{recordType, account, proven.index, key}
 	if err != nil {
 		return Result{}, err
 	} else if existing.IsVerified {
-		return w.resumeKeyRecord(ctx, request, isPending, &existing, keyAssignment{recordType, account, proven.index, key})
+		return w.resumeKeyRecord(ctx, request, state, &existing, assignment)
 	}
 	result, err := w.sendTransfer(ctx, request)
 	if err != nil {
@@ -121,7 +122,16 @@ func (w *Wallet) createKeyRecord(ctx context.Context, recordType payment.KeyReco
 	if err != nil {
 		return result, fmt.Errorf("the key record is final, but no gateway has proven its effect in checkpoint %d: %w", result.Epoch+1, err)
 	}
-	return result, checkKeyRecord(&created)
+	if state == 0 || state == walletstate.StatePending && c.isCreatedAfter(ctx, &created, checkpoint) {
+		return result, checkKeyRecord(&created)
+	}
+	return w.resumeKeyRecord(ctx, request, state, &created, assignment) // The absence had no proof, and the payment can be old.
+}
+
+// isCreatedAfter reports whether a certified header shows that checkpoint lacks the proven account.
+func (c *Client) isCreatedAfter(ctx context.Context, account *Account, checkpoint uint64) bool {
+	header, err := c.fetchHeader(ctx, &checkpoint)
+	return err == nil && account.index >= header.AccountCount
 }
 
 // keyAssignment is the content of a key record.
@@ -132,9 +142,9 @@ type keyAssignment struct {
 	key          payment.Address
 }
 
-// resumeKeyRecord succeeds for a record that exists only if it resolves the unknown outcome of an earlier call, and the record has no successor.
-func (w *Wallet) resumeKeyRecord(ctx context.Context, request payment.Request, isPending bool, existing *Account, assignment keyAssignment) (Result, error) {
-	if isPending {
+// resumeKeyRecord succeeds for a record that exists only if an earlier call of this wallet has paid for it, and the record has no successor.
+func (w *Wallet) resumeKeyRecord(ctx context.Context, request payment.Request, state walletstate.State, existing *Account, assignment keyAssignment) (Result, error) {
+	if state != 0 {
 		sendContext, cancel := context.WithTimeout(ctx, forgottenOutcomeTimeout)
 		defer cancel()
 		if result, err := w.sendTransfer(sendContext, request); err == nil && w.isLatestRecord(ctx, assignment, &result) {

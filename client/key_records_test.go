@@ -2,6 +2,8 @@ package client
 
 import (
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,12 +34,53 @@ func TestKeyIsReplacedAfterALostPayment(t *testing.T) {
 	}
 }
 
-func TestRepeatedReplacementSucceedsOnceAfterALostAnswer(t *testing.T) {
+func TestRepeatedReplacementSucceedsAfterALostAnswer(t *testing.T) {
 	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
 		require.ErrorAs(t, f.replaceKey(f.losePayments(payment.KindTransfer, true)), new(*OutcomeUnknownError))
 		require.NoError(t, f.replaceKey())
-		require.ErrorIs(t, f.replaceKey(), ErrKeyRecorded)
+		require.NoError(t, f.replaceKey())
+		require.Equal(t, f.minFirstDeposit, genesis.TestWalletBalance-f.readAccount(f.reserve.Owner).Balance)
+		f.runWallet("other", time.Minute, nil, func(wallet *Wallet) {
+			_, err := wallet.ReplaceKey(limitTime(t, time.Minute), f.reserve.Operator, shop)
+			require.ErrorIs(t, err, ErrKeyRecorded)
+		})
 	})
+}
+
+// KB1981. The call ends between the outcome of its payment and the checkpoint.
+func TestReplacementIsRepeatedAfterAnInterruptionOfItsProof(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.runWallet("reserve", time.Minute, nil, func(wallet *Wallet) {
+			_, err := wallet.ReplaceKey(limitTime(t, time.Second), f.reserve.Operator, shop)
+			require.ErrorContains(t, err, "the key record is final")
+		})
+		require.NoError(t, f.replaceKey())
+	})
+}
+
+// KB1982. The gateway denies the first record once, after another one has replaced it.
+func TestFalseAbsenceOfARecordReportsNoReplacedKey(t *testing.T) {
+	for _, losesAnswer := range []bool{false, true} {
+		runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+			if losesAnswer {
+				require.Error(t, f.replaceKey(f.losePayments(payment.KindTransfer, true)))
+			} else {
+				require.NoError(t, f.replaceKey())
+			}
+			f.runWallet("other", time.Minute, nil, func(wallet *Wallet) {
+				requireValue(wallet.ReplaceKey(limitTime(t, time.Minute), f.reserve.Operator, payment.NewKey([32]byte{9}).GetAddress()))
+			})
+			var hasDenied atomic.Bool
+			require.ErrorIs(t, f.replaceKey(func(writer http.ResponseWriter, request *http.Request) {
+				address, _ := payment.ParseAddress(strings.Split(request.URL.Path+"/", "/")[3])
+				if recordType, _ := address.ParseKeyRecord(); recordType != 0 && !hasDenied.Swap(true) {
+					request.URL.Path = strings.Replace(request.URL.Path, address.String(), payment.Address{9}.String(), 1)
+				}
+				f.serveGateway(writer, request)
+			}), ErrKeyRecorded)
+			require.True(t, hasDenied.Load())
+		})
+	}
 }
 
 // KB1825. Another wallet file of the recovery account replaces the key again.

@@ -216,6 +216,7 @@ func (s *submission) classifyResponse(ctx context.Context, attestors attestorOrd
 	switch {
 	case response.Status == payment.StatusPending:
 		result.answer.Kind, result.answer.IsForgotten, result.err = failover.AnswerPending, response.IsForgotten, describePending(&response)
+		result.answer.IsBehindGap = response.IsBehindGap
 	case s.client.config.TrustGateways:
 		result.evidence = EvidenceTrust
 	default:

@@ -25,7 +25,7 @@ On a local devnet of a busy machine, `voltra payment submit-batch` took 0.375 to
 The [benchmarks](../docs/reference/benchmarks.md#submissions) have the cost and the rates.
 
 **A request is as slow as its slowest payment (KB940).** In `bench --batch 64`, a fifth of the payments come from frequent payers, so almost every request depends on one at another gateway.
-From 60,000/s, declines left gaps, and each later request waited for its whole `wait_ms` before its own declined payments were retried. The hosts were then only 30 to 37% busy. `TestBatchesOfSharedPayersHaveOutcomesAfterAnOverload` is expected to fail.
+From 60,000/s, declines left gaps, and each later request waited for its whole `wait_ms` before its own declined payments were retried. The hosts were then only 30 to 37% busy. [Its entry](bugs/kb940-shared-payers-in-an-overload.md) has the tests.
 
 A response that no longer waited for payments behind a gap once a line had status 429 was first dropped: at 60,000/s, 18% still had no outcome. That rate was beyond the capacity, so it hid the effect.
 

@@ -133,7 +133,8 @@ func checkKeyReplacement(f *payerFixture) {
 	f.requireOutput(cli.ExitSuccess, address, "account", "set-recovery-key", strings.TrimSpace(f.requireExit(cli.ExitSuccess, "key", "create", recoveryPath)), "--key", f.key)
 	f.requireFailure(cli.ExitFailure, "never overwritten", "account", "rotate-key", address, "--key", recoveryPath, "--new-key", f.key)
 	f.requireOutput(cli.ExitSuccess, address, "account", "rotate-key", address, "--key", recoveryPath, "--new-key", newKeyPath)
-	f.requireFailure(cli.ExitFailure, "already recorded", "account", "rotate-key", address, "--key", recoveryPath, "--new-key", newKeyPath)
+	f.requireOutput(cli.ExitSuccess, address, "account", "rotate-key", address, "--key", recoveryPath, "--new-key", newKeyPath)
+	f.requireFailure(cli.ExitFailure, "already recorded", "account", "rotate-key", address, "--key", recoveryPath, "--new-key", newKeyPath, "--wallet", f.getPath("other.wallet"))
 	require.Equal(f, address, strings.TrimSpace(f.requireExit(cli.ExitSuccess, "key", "show", newKeyPath)))
 
 	f.requireOutput(cli.ExitUnknown, "unknown", "payment", "send", f.createRequest("9"), "--key", f.key, "--timeout", "3s")

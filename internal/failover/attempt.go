@@ -53,6 +53,8 @@ type Answer struct {
 	IsOverloaded bool
 	// IsForgotten tells that an AnswerPending is for a payment beyond the gateway's retention.
 	IsForgotten bool
+	// IsBehindGap tells that an AnswerPending is for a payment that waits for an earlier one of its payer.
+	IsBehindGap bool
 }
 
 // Verdict is the result of an Attempt.
@@ -354,7 +356,9 @@ func (a *Attempt) HandleAnswer(now time.Time, request Request, answer Answer) {
 	if !isCurrent {
 		return
 	}
-	a.terminal.overload.failureTime = now
+	if !answer.IsBehindGap { // It would prolong the overload, which holds the retry that closes its gap.
+		a.terminal.overload.failureTime = now
+	}
 	tried.retryTime = now.Add(min(max(answer.RetryAfter, retryDelay), maxRetryAfter))
 	switch answer.Kind {
 	case AnswerDeclined:

@@ -29,7 +29,7 @@ type overloadMeter struct {
 	gatewayTimes  map[int]time.Time
 	verifiedTimes []time.Time
 	expiryTime    time.Time
-	failureTime   time.Time // of the latest answer without a verified outcome
+	failureTime   time.Time // of the latest answer without a verified outcome, unless it reports a gap
 	// slowTimes holds the latest rejection of each gateway that took over maxRejectionLatency.
 	slowTimes map[int]time.Time
 }

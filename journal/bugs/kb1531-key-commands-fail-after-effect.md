@@ -4,7 +4,7 @@
 
 **Cause.** The funding's refusal was the result of the whole call, and an existing record was an error even if it came from the interrupted call.
 
-**Invariant: the result is that of the key record.** Missing funds are `ErrRecoveryUnfunded`, for which the command warns and exits with 0. A call that resolves the wallet's pending payment of the record succeeds, unless the record can have a successor ([KB1825](kb1825-resumed-rotation.md)).
+**Invariant: the result is that of the key record.** Missing funds are `ErrRecoveryUnfunded`, for which the command warns and exits with 0. A call whose wallet has [paid for the record](kb1981-interrupted-key-command.md) succeeds, unless the record can have a successor ([KB1825](kb1825-resumed-rotation.md)).
 Any other existing record stays an error, because no account proof shows whether a later one has replaced it. Its message now says so.
 
-**Tests:** `TestRepeatedReplacementSucceedsOnceAfterALostAnswer`, `TestRecoveryAccountIsReportedAsSetWithoutItsFunds`, and `key_records.test.js`.
+**Tests:** `TestRepeatedReplacementSucceedsAfterALostAnswer`, `TestRecoveryAccountIsReportedAsSetWithoutItsFunds`, and `key_records.test.js`.

@@ -3,7 +3,7 @@ import { computeLagMillis, type Ranking } from "./ranking.js";
 /** The result of one request. */
 export type Answer<T> =
   | { kind: "verified"; value: T }
-  | { kind: "pending" | "failed" | "unavailable"; detail: string; retryAfterMillis?: number; isOverloaded?: boolean; isForgotten?: boolean };
+  | { kind: "pending" | "failed" | "unavailable"; detail: string; retryAfterMillis?: number; isOverloaded?: boolean; isForgotten?: boolean; isBehindGap?: boolean };
 
 export type Verdict<T> = { kind: "verified"; value: T } | { kind: "unknown"; detail: string };
 
@@ -193,7 +193,7 @@ export class Attempt<T> {
       this.#detail = `gateway ${gateway}: ${answer.detail}`;
       this.#retryMillis.set(gateway, now + Math.min(Math.max(answer.retryAfterMillis ?? 0, RETRY_DELAY_MILLIS), 2000));
       if (answer.kind === "unavailable") [this.#overloadGapMillis, this.#isOverloaded] = [Math.min(answer.retryAfterMillis ?? 0, MAX_OVERLOAD_GAP_MILLIS), Boolean(answer.isOverloaded)];
-      if (!this.#verdict) ranking.overload.recordFailure(now);
+      if (!this.#verdict && !answer.isBehindGap) ranking.overload.recordFailure(now); // A gap would prolong the overload, which holds the retry that closes it.
       // Full links also cause 503.
       const isSlow = answer.kind === "unavailable" && Boolean(answer.retryAfterMillis) && now - sendMillis > MAX_REJECTION_LATENCY_MILLIS;
       // Probes reach every faulty gateway of the list in turn.

@@ -6,7 +6,7 @@ import { runWithTimeout } from "./http.js";
 import { queryReceipt } from "./query.js";
 import type { PaymentRequest } from "./request.js";
 import { DEFAULT_TIMEOUT_MILLIS, type Result } from "./submission.js";
-import { getStatus } from "./wallet/record.js";
+import { type PaymentRecord, getStatus } from "./wallet/record.js";
 import type { Wallet } from "./wallet/wallet.js";
 
 export const KEY_RECORD_TYPES = { firstRecovery: 1, nextRecovery: 2, signer: 3 };
@@ -40,16 +40,16 @@ export async function computeKeyRecord(type: number, account: string, accountInd
 }
 
 /**
- * Returns the request by which a repeated call pays payee once, and whether its payment is pending. sequence is the next one of payee.
+ * Returns the request by which a repeated call pays payee once, and the state of its payment if there is one. sequence is the next one of payee.
  * It skips each earlier payment that is refused, or that has no outcome and cannot apply after checkpoint. So the caller must have seen the need in that checkpoint.
  */
-function findTransfer(wallet: Wallet, payee: string, amount: bigint, sequence: bigint, checkpoint: number): { request: PaymentRequest; isPending: boolean } {
+function findTransfer(wallet: Wallet, payee: string, amount: bigint, sequence: bigint, checkpoint: number): { request: PaymentRequest; state: PaymentRecord["state"] | undefined } {
   for (let attempt = 0n; ; attempt++) {
     const reference = encodeHex(concatenateBytes(encodeText("voltra/k"), encodeUint64((attempt << 48n) | sequence)));
     const request = { payee, amount, minAmount: 1n, reference, expiresAt: Math.floor(Date.now() / 1000) + TRANSFER_LIFETIME_SECONDS };
     const record = wallet.findRecord(request);
     const hasEnded = record && (record.state === "refused" || (getStatus(record) === "pending" && record.signed.ranged!.lastEpoch <= checkpoint));
-    if (!hasEnded) return { request, isPending: record?.state === "pending" };
+    if (!hasEnded) return { request, state: record?.state };
   }
 }
 
@@ -76,22 +76,24 @@ export async function createKeyRecord(call: CertifiedCall, wallet: Wallet, type:
   const [deposit, { index, checkpoint }] = [call.context.network.getMinFirstDeposit(), await call.readAccount(account)];
   if (index === undefined) throw new RangeError(`no gateway proves an account for ${account}; it needs a first deposit`);
   const record = await computeKeyRecord(type, account, index, key);
-  const existing = await call.readAccount(record, checkpoint!.number);
+  let existing = await call.readAccount(record, checkpoint!.number);
   // If the record exists, only the outcome of an earlier payment is missing.
-  const { request, isPending } = findTransfer(wallet, record, deposit, 0n, existing.isVerified ? 0 : checkpoint!.number);
-  if (existing.isVerified) {
-    const resumed = isPending && (await sendTransfer(call, wallet, request, DEFAULT_TIMEOUT_MILLIS).catch(() => undefined));
+  const { request, state } = findTransfer(wallet, record, deposit, 0n, existing.isVerified ? 0 : checkpoint!.number);
+  if (!existing.isVerified) {
+    const result = await sendTransfer(call, wallet, request);
+    // The certificate of that checkpoint also ends the next epoch, which is the last one with the earlier records (R26).
+    existing = await call.readExistingAccount(record, result.epoch).catch((cause) => {
+      throw new Error(`the key record is final, but no gateway has proven its effect in checkpoint ${result.epoch + 1}`, { cause });
+    });
     checkKeyRecord(existing);
-    const payerRecord = await computeKeyRecord(KEY_RECORD_TYPES.nextRecovery, account, index, wallet.address);
-    if (resumed && (await isLatestRecord(call, wallet, type, key, payerRecord, resumed).catch(() => false))) return resumed;
-    throw new KeyRecordedError(`the ledger has already recorded the key ${key} for account ${account}; it is in effect unless a later one has replaced it`);
+    // The absence had no proof, so the payment of an earlier call can be old.
+    if (!state || (state === "pending" && (await call.readHeader(checkpoint!.number).then(({ accountCount }) => existing.index! >= accountCount, () => false)))) return result;
   }
-  const result = await sendTransfer(call, wallet, request);
-  // The certificate of that checkpoint also ends the next epoch, which is the last one with the earlier records (R26).
-  checkKeyRecord(await call.readExistingAccount(record, result.epoch).catch((cause) => {
-    throw new Error(`the key record is final, but no gateway has proven its effect in checkpoint ${result.epoch + 1}`, { cause });
-  }));
-  return result;
+  const resumed = state && (await sendTransfer(call, wallet, request, DEFAULT_TIMEOUT_MILLIS).catch(() => undefined));
+  checkKeyRecord(existing);
+  const payerRecord = await computeKeyRecord(KEY_RECORD_TYPES.nextRecovery, account, index, wallet.address);
+  if (resumed && (await isLatestRecord(call, wallet, type, key, payerRecord, resumed).catch(() => false))) return resumed;
+  throw new KeyRecordedError(`the ledger has already recorded the key ${key} for account ${account}; it is in effect unless a later one has replaced it`);
 }
 
 export async function setRecoveryAccount(call: CertifiedCall, wallet: Wallet, account: string, recovery: string): Promise<Result> {

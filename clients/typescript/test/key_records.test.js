@@ -22,6 +22,10 @@ async function openRecoveryWallet(context, mode) {
       template.writeUInt32BE(gateway.earlierAccountCount, 161);
       return certifyHeader({ template: template.toString("base64"), number: 4 });
     }
+    if (url.pathname.includes(`/accounts/${gateway.deniedAddress}/`)) {
+      gateway.deniedAddress = undefined;
+      return proveAccounts(accounts)({ pathname: "" });
+    }
     if (request.method === "GET") return url.pathname.endsWith("/proof") ? proveAccounts(accounts)(url) : { balance: "1000", next_sequence: "0" };
     const body = await json(request);
     const signed = voltra.parsePayment(JSON.stringify({ signature: "00".repeat(64), ...(body.payment ?? body) }));
@@ -46,12 +50,21 @@ async function interruptReplacement(wallet, gateway) {
   await assert.rejects(wallet.replaceKey(account.address, successor.publicKey, { signal: abort.signal }), voltra.OutcomeUnknownError);
 }
 
-test("a repeated replacement succeeds once after a lost answer", async (context) => {
+test("a repeated replacement succeeds after a lost answer, and after a recorded one", async (context) => {
   const { gateway, wallet } = await openRecoveryWallet(context, "loses answers");
   await interruptReplacement(wallet, gateway);
   gateway.mode = "correct";
+  const { paymentId } = await wallet.replaceKey(account.address, successor.publicKey);
+  assert.equal((await wallet.replaceKey(account.address, successor.publicKey)).paymentId, paymentId);
+});
+
+test("KB1982: a false absence of a record reports no replaced key", async (context) => {
+  const { gateway, wallet, accounts } = await openRecoveryWallet(context, "correct");
   await wallet.replaceKey(account.address, successor.publicKey);
+  accounts[1][2]++;
+  gateway.deniedAddress = accounts[2][0];
   await assert.rejects(wallet.replaceKey(account.address, successor.publicKey), voltra.KeyRecordedError);
+  assert.equal(gateway.deniedAddress, undefined);
 });
 
 test("KB1825: a repeated replacement fails after a later payment of the recovery account", async (context) => {

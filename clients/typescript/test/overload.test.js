@@ -149,3 +149,15 @@ test("a blocked payment that is repeated leaves other payments their failover", 
   const latencyMillis = performance.now() - startMillis;
   assert.ok(latencyMillis < 1000, `the payment took ${latencyMillis} ms`);
 });
+
+test("KB940: an answer about a gap prolongs no overload", async (context) => {
+  const runClock = mockClock(context, 50);
+  for (const isBehindGap of [false, true]) {
+    const ranking = new Ranking(["a"]);
+    const sendRequest = () => sleep(1500).then(() => ({ kind: "pending", isBehindGap }));
+    ranking.overload.recordOverload("0", "a", performance.now(), false);
+    await runClock(new Attempt({ ranking, payer: "0", paymentId: "0", timeoutMillis: 1700, sendRequest }).awaitVerdict());
+    for (const payer of ["1", "2"]) ranking.overload.recordRepetition(payer, performance.now());
+    assert.equal(ranking.overload.isRetryHeld(performance.now(), () => false), !isBehindGap);
+  }
+});

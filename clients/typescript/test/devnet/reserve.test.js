@@ -92,8 +92,11 @@ describe("on a devnet", { concurrency: true }, () => {
     const reserve = await client.openReserve({ key: oldKey, operator: operator.address, storage: createStorage() });
     const status = await reserve.fundReserve(oldWallet, 700n, getNowSeconds() + 45, options);
     await oldWallet.setRecoveryAccount(oldKey.address, recovery.address, options);
-    await recoveryWallet.replaceKey(oldKey.address, newKey.publicKey, options);
-    await assert.rejects(recoveryWallet.replaceKey(oldKey.address, newKey.publicKey, options), KeyRecordedError);
+    const { paymentId } = await recoveryWallet.replaceKey(oldKey.address, newKey.publicKey, options);
+    assert.equal((await recoveryWallet.replaceKey(oldKey.address, newKey.publicKey, options)).paymentId, paymentId);
+    const otherWallet = await openWallet(recovery);
+    await assert.rejects(otherWallet.replaceKey(oldKey.address, newKey.publicKey, options), KeyRecordedError);
+    await otherWallet.close();
 
     const createRequest = async () => ({ payee: operator.address, amount: 350n, reference: createReference(), expiresAt: getNowSeconds() + 120, lastEpoch: await client.computeLastEpoch(100, options) });
     await assert.rejects(oldWallet.sendPayment(await createRequest(), { timeoutMillis: 4000 }), { name: "OutcomeUnknownError" });
