@@ -171,7 +171,7 @@ export class Attempt {
             this.#retryMillis.set(gateway, now + Math.min(Math.max(answer.retryAfterMillis ?? 0, RETRY_DELAY_MILLIS), 2000));
             if (answer.kind === "unavailable")
                 [this.#overloadGapMillis, this.#isOverloaded] = [Math.min(answer.retryAfterMillis ?? 0, MAX_OVERLOAD_GAP_MILLIS), Boolean(answer.isOverloaded)];
-            if (!this.#verdict)
+            if (!this.#verdict && !answer.isBehindGap)
                 ranking.overload.recordFailure(now);
             const isSlow = answer.kind === "unavailable" && Boolean(answer.retryAfterMillis) && now - sendMillis > MAX_REJECTION_LATENCY_MILLIS;
             if ((answer.isOverloaded || isSlow) && !isProbe && !this.#verdict)

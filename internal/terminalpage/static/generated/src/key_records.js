@@ -32,7 +32,7 @@ function findTransfer(wallet, payee, amount, sequence, checkpoint) {
         const record = wallet.findRecord(request);
         const hasEnded = record && (record.state === "refused" || (getStatus(record) === "pending" && record.signed.ranged.lastEpoch <= checkpoint));
         if (!hasEnded)
-            return { request, isPending: record?.state === "pending" };
+            return { request, state: record?.state };
     }
 }
 async function sendTransfer(call, wallet, request, timeoutMillis = Infinity) {
@@ -55,21 +55,23 @@ export async function createKeyRecord(call, wallet, type, account, key) {
     if (index === undefined)
         throw new RangeError(`no gateway proves an account for ${account}; it needs a first deposit`);
     const record = await computeKeyRecord(type, account, index, key);
-    const existing = await call.readAccount(record, checkpoint.number);
-    const { request, isPending } = findTransfer(wallet, record, deposit, 0n, existing.isVerified ? 0 : checkpoint.number);
-    if (existing.isVerified) {
-        const resumed = isPending && (await sendTransfer(call, wallet, request, DEFAULT_TIMEOUT_MILLIS).catch(() => undefined));
+    let existing = await call.readAccount(record, checkpoint.number);
+    const { request, state } = findTransfer(wallet, record, deposit, 0n, existing.isVerified ? 0 : checkpoint.number);
+    if (!existing.isVerified) {
+        const result = await sendTransfer(call, wallet, request);
+        existing = await call.readExistingAccount(record, result.epoch).catch((cause) => {
+            throw new Error(`the key record is final, but no gateway has proven its effect in checkpoint ${result.epoch + 1}`, { cause });
+        });
         checkKeyRecord(existing);
-        const payerRecord = await computeKeyRecord(KEY_RECORD_TYPES.nextRecovery, account, index, wallet.address);
-        if (resumed && (await isLatestRecord(call, wallet, type, key, payerRecord, resumed).catch(() => false)))
-            return resumed;
-        throw new KeyRecordedError(`the ledger has already recorded the key ${key} for account ${account}; it is in effect unless a later one has replaced it`);
+        if (!state || (state === "pending" && (await call.readHeader(checkpoint.number).then(({ accountCount }) => existing.index >= accountCount, () => false))))
+            return result;
     }
-    const result = await sendTransfer(call, wallet, request);
-    checkKeyRecord(await call.readExistingAccount(record, result.epoch).catch((cause) => {
-        throw new Error(`the key record is final, but no gateway has proven its effect in checkpoint ${result.epoch + 1}`, { cause });
-    }));
-    return result;
+    const resumed = state && (await sendTransfer(call, wallet, request, DEFAULT_TIMEOUT_MILLIS).catch(() => undefined));
+    checkKeyRecord(existing);
+    const payerRecord = await computeKeyRecord(KEY_RECORD_TYPES.nextRecovery, account, index, wallet.address);
+    if (resumed && (await isLatestRecord(call, wallet, type, key, payerRecord, resumed).catch(() => false)))
+        return resumed;
+    throw new KeyRecordedError(`the ledger has already recorded the key ${key} for account ${account}; it is in effect unless a later one has replaced it`);
 }
 export async function setRecoveryAccount(call, wallet, account, recovery) {
     if (recovery === account)

@@ -228,7 +228,7 @@ export class Submission {
         if (status === "pending") {
             this.#recordNotices(body);
             this.hooks.onClaim?.(gateway, body.forgotten === true ? "forgotten" : "pending");
-            return { kind: "pending", detail: "the payment is pending", isForgotten: body.forgotten === true };
+            return { kind: "pending", detail: "the payment is pending", isForgotten: body.forgotten === true, isBehindGap: body.behind_gap === true };
         }
         if (body.payment_id !== paymentId || (status !== "final" && status !== "refused" && status !== "duplicate") || typeof epoch !== "number" || !Number.isSafeInteger(epoch) || typeof attestations !== "string") {
             return { kind: "failed", detail: "the response is malformed" };
