@@ -14,7 +14,7 @@
 | Numbers from the clock, or a random register | Up to 2,048 permanent accounts for each rider, and the balance is still spent twice |
 | A restored file continues in fresh registers | It cannot bound what its lost successor has signed |
 
-**What remains.** A copy that signs before the ledger has a later lock or capture of its original. It has the same bytes and gets the same answers as the original had at the time of the copy, so it must sign the same number. A dishonest rider does exactly that, so the operator cannot tell the two apart either (KB1731).
+A copy that signs before an `open` can see its age is [KB1731](kb1731-copy-signs-offline.md).
 
 **Cost.** The first `open` of a term sends one more lock and waits for one more checkpoint. A restored file signs nothing until the deadline.
 

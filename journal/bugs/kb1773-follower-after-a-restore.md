@@ -6,6 +6,6 @@
 
 **Fix.** In both SDKs, each opening snapshot must have the root of the previous closing one. Otherwise the follower ends with `ErrHistoryReplaced` or `HistoryReplacedError`. Both roots are certified, so no gateway can cause that alone.
 
-**Open (KB1790).** A restarted follower gets only a number, which both chains have, so its caller must compare the roots. TypeScript now returns them too. `TestRestartedFollowerReportsAReplacedHistory` is the expected failure.
+A restarted follower is [KB1790](kb1790-restarted-follower.md).
 
 **Test.** `TestFollowerReportsAReplacedHistory`, and `history.test.js`.

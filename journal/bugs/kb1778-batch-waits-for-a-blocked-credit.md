@@ -6,4 +6,6 @@
 
 **Open.** No money moves, and a later call resolves the payments. A fix would let the payment ask other gateways while it waits, and delay only its void. For an unfunded payment it must also prove that the open credits are too small.
 
+**Failed attempt.** A build stopped waiting for a credit once a gateway reported it behind a gap. The test below passed, but that voids a payment which the credit funds when its gap closes: `TestBatchThatIsFundedInItsOrderIsFinal` and three shared traces failed.
+
 **Test.** `TestCreditBehindAGapHoldsUpNoFundedPaymentOfItsPayee`, an expected failure.

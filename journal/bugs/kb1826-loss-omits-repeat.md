@@ -26,6 +26,8 @@ Five validator processes on three cores, about 168 payments in each run with a f
 ## What remains
 
 A batcher that lacks the first entry gives the payment a second one, for which the others do vote. That is the likely cause of the two missing marks above. After a silence, such an entry [waits](kb1980-second-entry-after-a-cut.md).
-Doing so whenever a batch is missing would delay or mark new payments on every congested link, and was not built. A full fix needs the time of the decision from other validators, for example with their attestations.
+
+**Failed attempt.** A build dated every decision at most 0.6 s after the covered time. The test below passed, and no mark was missing in ten runs. But it marked 30 of 504 new payments with 30% loss everywhere,
+9 of 132 around a pause, and 12 of 101 around a cut of all links, and so failed `TestNewPaymentIsNotDatedBeforeItsSubmission`. A full fix needs the time of the decision from other validators, for example with their attestations.
 
 **Tests:** `TestPaymentOfALateBatchIsNotDatedByItsArrival` and `TestCheckpointUnderHeavyLossCountsAsMissed`. `TestSecondEntryDatesNoPaymentLater` is expected to fail.

@@ -48,6 +48,14 @@ In each case the wallet has the same file and the same answers in two runs, and 
 | A coin of an own payment that is kept, or is confirmed as submitted | The shop submits it. No proof helps, because the other file can spend that coin after the signature. `KeepSigned` and the confirmation are the caller's statements |
 | A coin of an own payment whose outcome is forgotten | The shop has submitted it. A confirmation was built, and made the only file confirm every fare ([KB540](../wallet-state-machine.md#findings-of-the-second-check)). A listed archive forgets no outcome |
 
+**Failed attempt for the last row.** A build let no forgotten outcome explain a coin, and asked for a confirmation instead. Both expected failures of that row passed.
+But `TestDailyFareOfTheOnlyFileNeedsNoConfirmation` and `TestFalseClaimOfForgottenRequiresNoLaterConfirmation` failed: the only file of a rider without an archive confirms every fare, and one gateway's claim causes that too.
+A rider who always confirms has no protection from a second file at all. No rule passes both pairs for equal amounts, because the wallet gets the same answers. It was not kept.
+A fix needs a digest of the account's spends in the ledger, which would show who has spent a coin after the outcome is forgotten.
+
+For two amounts at once, each wallet could first pay 0.01 to itself with a request that is derived from the shop's, which the ledger settles once. That doubles the payments of every tip, and after a refused attempt
+the other device could not pay without a confirmation, which the test of [KB1502](kb1502-tip-after-an-attempt.md) forbids. It was not built.
+
 ## Earlier designs
 
 The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).
