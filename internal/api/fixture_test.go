@@ -142,3 +142,4 @@ func (*fixture) GetGovernance() (*governance.State, uint64) {
 	return governance.NewState(&genesis.Genesis{}), 1
 }
 func (*fixture) SubmitOperation([]byte) bool { return false }
+func (*fixture) ProvePeer() *PeerProof       { return nil }

@@ -23,6 +23,8 @@ type Governance interface {
 	GetGovernance() (state *governance.State, number uint64)
 	// SubmitOperation queues a valid operation without blocking, and reports whether there was capacity.
 	SubmitOperation(encoded []byte) bool
+	// ProvePeer returns nil unless the validator has a certified header and its governance state.
+	ProvePeer() *PeerProof
 }
 
 // EncodedGovernance is a governance state without a proof.

@@ -13,15 +13,16 @@ import (
 
 // The paths from which a validator that reaches no peer learns the present ones.
 const (
-	PeersPath   = "/v1/peers"
-	ChangesPath = "/v1/changes/"
+	PeersPath     = "/v1/peers"
+	PeerProofPath = "/v1/peers/proof"
+	ChangesPath   = "/v1/changes/"
 )
 
 // membershipRequestsPerSecond limits the routes whose cost grows with the validator count.
 const membershipRequestsPerSecond = 40
 
 func isMembershipPath(path string) bool {
-	return path == PeersPath || strings.HasPrefix(path, ChangesPath) || strings.HasPrefix(path, "/v1/governance/")
+	return path == PeersPath || path == PeerProofPath || strings.HasPrefix(path, ChangesPath) || strings.HasPrefix(path, "/v1/governance/")
 }
 
 // Peer is a validator, a candidate, or one that the last change has removed.
@@ -36,6 +37,14 @@ type PeerList struct {
 	Checkpoint    uint64 `json:"checkpoint" doc:"A checkpoint that has these peers"`
 	Configuration uint64 `json:"configuration" doc:"The number of the latest configuration"`
 	Peers         []Peer `json:"peers"`
+}
+
+// PeerProof lets a validator without checkpoints verify the keys of the one that answers, which need not have a seat.
+type PeerProof struct {
+	PeerID      membership.PeerID `json:"peer_id" doc:"The validator that answers"`
+	Header      []byte            `json:"header" doc:"Its last certified header"`
+	Certificate []byte            `json:"certificate"`
+	State       []byte            `json:"state,omitempty" doc:"The governance state of that header; see docs/formats/membership.md"`
 }
 
 // EncodedChange is a configuration with its proof.
@@ -67,6 +76,17 @@ func (s *Server) registerPeerRoutes() {
 	registerRoute(s, huma.Operation{
 		OperationID: "get-change", Method: http.MethodGet, Path: ChangesPath + "{number}", Summary: "Get a certified configuration, for a joining validator",
 	}, s.getChange)
+	registerRoute(s, huma.Operation{
+		OperationID: "get-peer-proof", Method: http.MethodGet, Path: PeerProofPath, Summary: "Get the proof of this validator's keys, for a recovering validator",
+	}, s.getPeerProof)
+}
+
+func (s *Server) getPeerProof(context.Context, *struct{}) (*bodyOutput[PeerProof], *problem) {
+	proof := s.config.Governance.ProvePeer()
+	if proof == nil {
+		return nil, errNotReady
+	}
+	return &bodyOutput[PeerProof]{*proof}, nil
 }
 
 func (s *Server) getChange(_ context.Context, input *changeInput) (*bodyOutput[EncodedChange], *problem) {

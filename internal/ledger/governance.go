@@ -66,6 +66,16 @@ func (s *State) GetGovernance() *governance.State { return s.governance.Load().s
 // EncodeGovernance returns the input of DecodeGovernance for the last committed snapshot.
 func (s *State) EncodeGovernance() []byte { return slices.Concat(s.governance.Load().chunks...) }
 
+// FindEncodedGovernance returns the input of DecodeGovernance for root, if one of the last two committed snapshots has that GovernanceRoot.
+func (s *State) FindEncodedGovernance(root protocol.Hash) (encoded []byte, isFound bool) {
+	for _, snapshot := range []*governanceSnapshot{s.governance.Load(), s.previousGovernance.Load()} {
+		if snapshot != nil && computeGovernanceRoot(snapshot.chunkHashes) == root {
+			return slices.Concat(snapshot.chunks...), true
+		}
+	}
+	return nil, false
+}
+
 // prepareGovernance sets the fields of header that commit to next, which can be nil for the committed state (R20).
 func (s *State) prepareGovernance(header *Header, next *governance.State) *governanceSnapshot {
 	snapshot := s.governance.Load()

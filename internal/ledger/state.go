@@ -37,7 +37,8 @@ type State struct {
 	hasStaleHashes bool
 	assumed        *assumedRoot
 
-	governance atomic.Pointer[governanceSnapshot]
+	// previousGovernance is that of the checkpoint before the committed one. It is nil until the first Commit.
+	governance, previousGovernance atomic.Pointer[governanceSnapshot]
 
 	// mutex orders Commit with images and proofs. The goroutines of Commit and Prepare read accounts without it.
 	mutex    sync.Mutex
@@ -225,7 +226,7 @@ func (s *State) Commit(transition *Transition) {
 		image.undoLog = append(image.undoLog, pending.before)
 	}
 	s.settled, s.pending = pending.settled, nil
-	s.governance.Store(pending.governance)
+	s.previousGovernance.Store(s.governance.Swap(pending.governance))
 	s.header.Store(transition.Header)
 }
 

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -155,6 +156,11 @@ func mayLackAddresses(status *api.Status) bool {
 
 // followJoinURLs asks transport.join_urls every heardWindow while this validator may lack changes or addresses, and keeps the hints in the transport.
 func (n *node) followJoinURLs(ctx context.Context) {
+	var followers sync.WaitGroup
+	defer followers.Wait()
+	for urlIndex := range n.options.Config.Transport.JoinURLs {
+		followers.Go(func() { n.followSource(ctx, urlIndex) })
+	}
 	for fetchedAt := (time.Time{}); ; {
 		n.suggestAddresses(ctx)
 		if len(n.options.Config.Transport.JoinURLs) > 0 && time.Since(fetchedAt) >= heardWindow {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,8 @@ type peerUpdates struct {
 	// hints is the latest list from transport.join_urls or the data directory. It is not verified, so it overrides nothing and is not served.
 	hints  atomic.Pointer[api.PeerList]
 	wakeUp chan struct{}
+	// sources maps the index of a join URL to its last *checkpointSource.
+	sources sync.Map
 	// needsAlternates is the last result of the function of that name.
 	needsAlternates atomic.Bool
 	// latest is the last configuration that the event loop has seen.
@@ -108,9 +111,9 @@ func (n *node) withSelf(validators []membership.Validator) []membership.Validato
 	return validators
 }
 
-// buildTransportPeers adds the members of the previous configuration to certified, because only they can hold its boundary.
+// buildTransportPeers adds the sources and the members of the previous configuration to certified, because only they can hold a checkpoint.
 func (n *node) buildTransportPeers(certified []membership.Validator) (peers []transport.Peer) {
-	previous := slices.DeleteFunc(slices.Clone(n.Membership.GetPrevious().Validators), func(validator membership.Validator) bool { return validator.PeerID == n.Self })
+	previous := slices.DeleteFunc(slices.Concat(n.listSources(), n.Membership.GetPrevious().Validators), func(validator membership.Validator) bool { return validator.PeerID == n.Self })
 	for _, validator := range slices.Concat(previous, n.withSelf(certified)) { // A later entry replaces one with its peer ID.
 		if validator.Address == "" {
 			validator.Address = n.Genesis.Validators[validator.PeerID].Address

@@ -224,6 +224,7 @@ func (s *session) syncState(ctx context.Context) error {
 	n.logger.Info("state sync started")
 	client := statesync.NewClient(statesync.ClientConfig{
 		Store: s.store, Genesis: n.Genesis, Self: n.Self, Membership: n.Membership, Send: n.transport.Send, Logger: n.logger,
+		Sources:        n.listSources(),
 		ReportProgress: func(progress statesync.Progress) { n.health.setUnavailable(reason + ": " + progress.String()) },
 	})
 	n.approvals.stopReading()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -81,8 +82,12 @@ func (s *Supervisor) stopObserver() {
 
 // listNonMembers implements catchup.Env.ListNonMembers.
 func (s *Supervisor) listNonMembers() (indexes []protocol.ValidatorIndex) {
+	peerIDs := slices.Collect(maps.Keys(s.requesters))
 	for _, peer := range slices.Concat(s.config.Ledger.GetGovernance().ListPeers(), s.config.Membership.GetPrevious().Validators) {
-		if index := s.scope.getIndex(peer.PeerID); int(index) >= len(s.scope.members.Validators) && peer.PeerID != s.config.Self {
+		peerIDs = append(peerIDs, peer.PeerID)
+	}
+	for _, peerID := range peerIDs {
+		if index := s.scope.getIndex(peerID); int(index) >= len(s.scope.members.Validators) && peerID != s.config.Self {
 			indexes = append(indexes, index)
 		}
 	}

@@ -112,11 +112,7 @@ func requireCatchUpFromOnlyDisk(t *testing.T, survivorID int) {
 
 func TestMembersCatchUpFromTheOnlyDiskOfAMember(t *testing.T) { requireCatchUpFromOnlyDisk(t, 1) }
 
-func TestMembersCatchUpFromTheOnlyDiskOfACandidate(t *testing.T) {
-	if !knownbug.ExpectFailure(t, "KB1403", "checkpoint of an erased member") {
-		requireCatchUpFromOnlyDisk(t, 5)
-	}
-}
+func TestMembersCatchUpFromTheOnlyDiskOfACandidate(t *testing.T) { requireCatchUpFromOnlyDisk(t, 5) }
 
 // requireVoteAfterRestore restores all validators, and vouches for all but the last, whose register has votes up to missingVoteEpoch.
 func requireVoteAfterRestore(t *testing.T, missingVoteEpoch uint64) {

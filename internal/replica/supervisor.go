@@ -57,6 +57,8 @@ type Supervisor struct {
 	changes    changeSync
 	handover   handover
 	operations operationPool
+	// requesters have asked for this validator's progress in scope. The host can know a peer that the ledger does not have yet.
+	requesters map[membership.PeerID]bool
 }
 
 // member is a Replica with the Machine that wraps it.
@@ -99,7 +101,7 @@ func (s *Supervisor) selectRoles() error {
 	history, number := s.config.Membership, s.config.Ledger.GetGovernance().Current.Number
 	latest, isStart := history.GetLatest(), s.scope == nil
 	if isStart || s.scope.members != latest {
-		s.scope = s.buildScope(latest.Number)
+		s.scope, s.requesters = s.buildScope(latest.Number), map[membership.PeerID]bool{}
 		s.stopObserver()
 	}
 	if err := s.checkVersion(latest); err != nil {
@@ -183,7 +185,11 @@ func (s *Supervisor) HandleMessage(now time.Time, from membership.PeerID, messag
 		}
 		message = content
 	}
-	switch kind := wire.Kind(message[0]); {
+	kind := wire.Kind(message[0])
+	if kind == wire.KindProgressRequest {
+		s.requesters[from] = true
+	}
+	switch {
 	case kind == wire.KindChangeNotice || kind == wire.KindChangeRequest || kind == wire.KindChange:
 		s.handleChangeMessage(from, message)
 	case kind == wire.KindOperations:

@@ -40,6 +40,8 @@ type ClientConfig struct {
 	// Membership has the keys that certify images. The members of its latest configuration are asked first.
 	Membership *membership.History
 	Self       membership.PeerID
+	// Sources are further peers, which are asked together with the retired validators.
+	Sources []membership.Validator
 	// Send must not block.
 	Send func([]protocol.Message)
 	// ReportProgress is optional. It is called on the goroutine of Run.
@@ -140,11 +142,11 @@ func (c *Client) banPeer(peer protocol.ValidatorIndex, cause error) {
 
 // shufflePeers returns the other validators that are not banned, in random order.
 func (c *Client) shufflePeers() (peers []protocol.ValidatorIndex) {
-	latest := c.config.Membership.GetLatest()
-	validators := latest.Validators
+	validators := c.config.Membership.GetLatest().Validators
 	if c.asksRetiredPeers {
-		isMember := func(validator membership.Validator) bool { return latest.FindIndex(validator.PeerID) >= 0 }
-		validators = append(slices.DeleteFunc(slices.Clone(c.config.Membership.GetPrevious().Validators), isMember), validators...)
+		validators = slices.Concat(validators, c.config.Membership.GetPrevious().Validators, c.config.Sources)
+		slices.SortFunc(validators, func(a, b membership.Validator) int { return cmp.Compare(a.PeerID, b.PeerID) })
+		validators = slices.CompactFunc(validators, func(a, b membership.Validator) bool { return a.PeerID == b.PeerID })
 	}
 	for _, index := range rand.Perm(len(validators)) {
 		if peer := validators[index].PeerID; peer != c.config.Self && !c.isBanned[peer] {

@@ -6,7 +6,11 @@
 
 **Fix.** Whoever holds a certified checkpoint serves it. A validator whose members supply nothing asks the candidates and the retired validators, for certificates, bundles and images. The members of the previous configuration stay peers of the transport.
 A retired validator says "no seat", and that it can stop, only once its successors have formed a checkpoint.
+An erased member knows neither a candidate nor a validator that left two changes ago, so its transport refused them. After 20 s without a checkpoint, it now asks each join URL for a certified header and its governance state. It takes that validator's keys from the state or from a configuration, and asks it too.
 
-**Cost.** A stalled validator sends up to 24 more progress requests a second. A validator that was removed two changes ago, and a candidate that the requester's ledger does not have yet, are not asked.
+**Cost.** A stalled validator sends up to 24 more progress requests a second, and one request to each join URL in 10 s. The ledger keeps the governance state of one more checkpoint.
 
-**Tests.** `TestSingleValidatorReplacesItsKey`, `TestMembersCatchUpFromARetiredValidator`, `TestImageComesFromARetiredValidator`. `TestMembersCatchUpFromTheOnlyDiskOfACandidate` is expected to fail.
+**Open.** A candidate that has not caught up beyond its admission holds no certified state with its keys. Nor can a disk prove its state if it ends at an image whose checkpoint changed that.
+Keys without a proof were rejected: a join URL could then download every payment, or take the peer ID of a later member.
+
+**Tests.** `TestSingleValidatorReplacesItsKey`, `TestMembersCatchUpFromARetiredValidator`, `TestImageComesFromARetiredValidator`, `TestMembersCatchUpFromTheOnlyDiskOfACandidate`, `TestSourceNeedsACertifiedState`, and `cmd/voltra/checkpoint_source_test.go`. `TestCandidateWhoseDiskEndsBeforeItsAdmissionIsASource` is expected to fail.
