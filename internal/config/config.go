@@ -29,7 +29,7 @@ type Config struct {
 	GenesisPath string `toml:"genesis_path" comment:"Relative paths start at the directory of this file.\nThe genesis file of the network."`
 	KeyPath     string `toml:"key_path" comment:"The validator's private key. It needs mode 0600, or the owner root and mode 0440."`
 
-	FirstOperatorKey string `toml:"first_operator_key,omitempty" comment:"The address of the key to which the validator hands its seat of the genesis, unless the seat has had an operation."`
+	FirstOperatorKey string `toml:"first_operator_key,omitempty" comment:"The address of the key to which the validator hands its seat while its voting key is the operator key, as in the genesis."`
 
 	Storage    Storage    `toml:"storage"`
 	Fencing    Fencing    `toml:"fencing"`

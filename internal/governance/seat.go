@@ -60,8 +60,8 @@ func (s *State) findAuthor(operation *Operation) (key [32]byte, progress *Progre
 	return key, nil
 }
 
-// IsControlledByVotingKey reports whether the seat still has the operator key of the genesis, and no operation has shown that to be intended.
-func (s *Seat) IsControlledByVotingKey() bool { return s.OperatorKey == s.PublicKey && s.Counter == 0 }
+// IsControlledByVotingKey reports whether the seat's operator key is its voting key, as in the genesis.
+func (s *Seat) IsControlledByVotingKey() bool { return s.OperatorKey == s.PublicKey }
 
 func checkOperatorKey(key [32]byte) error {
 	if !edverify.AllHavePrimeOrder([][32]byte{key}) {

@@ -2,7 +2,7 @@ package replica
 
 import "voltra.dev/voltra/internal/governance"
 
-// setFirstOperatorKey takes a seat of the genesis from its online voting key. After any operation of the seat, its operator decides.
+// setFirstOperatorKey takes a seat of the genesis from its online voting key.
 func (s *Supervisor) setFirstOperatorKey() {
 	state := s.config.Ledger.GetGovernance()
 	index := state.Current.FindIndex(s.config.Self)
@@ -11,7 +11,8 @@ func (s *Supervisor) setFirstOperatorKey() {
 	}
 	if seat := &state.Seats[index]; seat.IsControlledByVotingKey() {
 		operation := governance.Operation{
-			Kind: governance.KindSetOperatorKey, SeatID: seat.SeatID, LastEpoch: s.config.Ledger.GetHeader().Number + pooledEpochCount, Body: s.config.FirstOperatorKey[:],
+			Kind: governance.KindSetOperatorKey, SeatID: seat.SeatID, Counter: seat.Counter,
+			LastEpoch: s.config.Ledger.GetHeader().Number + pooledEpochCount, Body: s.config.FirstOperatorKey[:],
 		}
 		s.AddOperation(operation.SignAndEncode(s.config.Genesis.NetworkID, s.config.SignOperation))
 	}
