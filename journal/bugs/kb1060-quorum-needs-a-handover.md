@@ -16,6 +16,6 @@ Any other new key is stale as before, because its disk can be an image.
   `TestRestartInAQuorumThatNeedsTheSeatOfAHandover` is expected to fail.
 - A new key that has restarted since its declaration needs three checkpoints of the others, or a vouch.
 
-**Cost.** Such a bare quorum answers no read from B-5 until the new key votes, which is 10 s after B. The handover ran with 12 replicas in virtual time and in the simulator, and not on processes.
+**Cost.** Such a bare quorum answers no read from B-5 until the new key votes, which is 10 s after B. That quorum ran only with 12 replicas in virtual time. The simulator found no violation in 40 seeds of two handovers, with double spends and three random faults at each boundary.
 
 **Tests.** `TestQuorumThatNeedsTheSeatOfAHandoverReachesItsBoundary`, `TestGaplessHandoverHasNoEpochWithBothKeys`, `TestNewKeyThatRestartsAfterItsDeclarationIsStale`, `TestOldKeyAcksOnlyWhatItsSuccessorClaims` and `TestConfirmedCandidateClaimsTheAcksOfItsOldKey`.

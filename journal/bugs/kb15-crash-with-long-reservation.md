@@ -38,7 +38,8 @@ One simulator run each of 512 validators, 8 to a machine, at 100 payments/s for 
 | For each checkpoint, in one burst | 3,131 | 702 ms | 849 ms |
 | For each checkpoint, spread (chosen) | 3,039 | 689 ms | 813 ms |
 
-It was not measured on real processes or at the peak rate. Between 129 and 512 validators, an image now passes by the rule of the smaller networks, which loses no more votes than a pass by lag.
+The cost was not measured on real processes or at the peak rate. In one run of 130 processes, 39 were killed, and 45 others stopped four checkpoints later. A payment was final 2.5 s after the last of the 39 had started again.
+Between 129 and 512 validators, an image now passes by the rule of the smaller networks, which loses no more votes than a pass by lag.
 
 **Third fix.** A disk that its fencing register shows current [passes in a bare quorum](../../docs/restarts.md#disks-that-are-known-to-be-current); see [KB16](kb16-intact-disks-wait.md).
 

@@ -9,5 +9,6 @@
 **Fix.** From version 10 on, the old key [votes up to B](kb1060-quorum-needs-a-handover.md), and so answers as any member.
 Before it, the retired key answers that its approval is not required, for an epoch above its votes, its certificates and its archive (`replica/observer.go`).
 It can hold final payments of epoch B-4, and reviews no proposal, so a recovery at checkpoint B-5 of version 9 still needs `--skip-offline`.
+The tester's case, on 130 processes at version 10, then resumed in one run.
 
 **Tests.** `TestVouchResumesBeforeTheBoundaryOfAHandover` and `TestRetiredKeyWaivesNoApprovalThatItsStateCanContradict`.
