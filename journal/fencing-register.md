@@ -60,5 +60,5 @@ A standby with an empty directory was ready 4.9 s after its start in two runs, a
 ## Open
 
 - A standby does not follow before its start, because peers keep one session for a key. With many accounts, its takeover includes a state sync.
-- A disk that matches its register still takes the stale test, because the register does not cover the reservations file. A bare quorum now [suffices for it](bugs/kb16-intact-disks-wait.md).
+- A disk that matches its register still takes the stale test, because the register does not cover the reservations file. So the waits of unconfirmed disks remain. Ending them [lost payments](bugs/kb1921-register-replaced-a-reply.md).
 - A resumed memory snapshot repeats transport nonces. Snapshots with memory are tested only as clones of the guard.

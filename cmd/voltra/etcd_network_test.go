@@ -273,8 +273,8 @@ func TestEtcdOutageOfASurvivorBlocksAVouch(t *testing.T) {
 	expectBlockedVouch(t, f)
 }
 
-// KB16: three replies do not confirm a disk in a network of six.
-func TestEtcdBareQuorumOfSixResumesAfterARestart(t *testing.T) {
+// KB1921: a register can be rolled back together with its disk, so it replaces no reply of the stale test.
+func TestEtcdRegistersConfirmNoDiskInABareQuorumOfSix(t *testing.T) {
 	t.Parallel()
 	cluster := startEtcd(t, 1, "http", http.DefaultClient)
 	f := startNetworkFixture(t, devnet.Options{ValidatorCount: 6, EditConfig: func(_ int, configuration *config.Config) {
@@ -283,7 +283,9 @@ func TestEtcdBareQuorumOfSixResumesAfterARestart(t *testing.T) {
 	f.expectSameSnapshot(2)
 	f.KillValidators(0, 1, 2, 3, 4, 5)
 	require.NoError(t, f.StartValidators(0, 1, 2, 3))
-	require.NoError(t, f.WaitUntilVoting(newTestContext(t), 0, 1, 2, 3))
-	body, _ := f.signPayment(0, newTestPayment(0, 1, 1))
-	require.True(t, f.postPayment(0, body, 30000).isFinal())
+	for _, url := range f.urls[:4] {
+		waitForStatus(t, url, "has an open stale test after its timeout", func(status *api.Status) bool {
+			return strings.Contains(status.Detail, "3 of 4 replies") && strings.Contains(status.Detail, "--disk-is-current")
+		})
+	}
 }

@@ -104,6 +104,7 @@ type Downloader struct {
 	downloadBytesPerSecond int
 	replayRate             replayRate
 	isAwaitingImage        bool
+	hasLeftSlowReplay      bool
 }
 
 // NewDownloader returns the Downloader of a validator that starts at now.
@@ -195,7 +196,7 @@ func (d *Downloader) Tick(now time.Time, isReady bool) {
 		return
 	}
 	if d.needsSnapshot() {
-		d.isAwaitingImage = true
+		d.isAwaitingImage, d.hasLeftSlowReplay = true, d.replayRate.isImageShorter
 		d.env.RequestImage()
 		return
 	}

@@ -100,3 +100,6 @@ func (d *Downloader) PrefersImage() bool {
 
 // IsAwaitingImage reports whether Env.RequestImage has been called. No further bundle is requested then.
 func (d *Downloader) IsAwaitingImage() bool { return d.isAwaitingImage }
+
+// HasLeftSlowReplay reports whether the request for an image has ended a voter's replay that was only slow.
+func (d *Downloader) HasLeftSlowReplay() bool { return d.hasLeftSlowReplay }

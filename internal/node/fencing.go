@@ -100,21 +100,7 @@ func (s *session) acquireRegister(recovery *storage.Recovery) (missingVoteEpoch 
 			"checkpoint", s.store.GetStoredNumber(), "missing_vote_epoch", missingVoteEpoch)
 		recovery.IsStale = true
 	}
-	registerID := n.guard.GetRegisterID()
-	s.registerMark = storage.RegisterMark{
-		RegisterID: registerID, MissingVoteEpoch: missingVoteEpoch, HasVoted: mark.HasVoted && mark.RegisterID == registerID && !recovery.IsStale,
-	}
-	return missingVoteEpoch, s.store.SetRegisterMark(s.registerMark)
-}
-
-// markRegisteredVote stores storage.RegisterMark.HasVoted once the validator votes.
-func (s *session) markRegisteredVote(status *replica.Status) {
-	if s.registerMark.RegisterID == "" || s.registerMark.HasVoted || !status.IsKnownCurrent {
-		return
-	}
-	s.registerMark.HasVoted = true
-	mark := s.registerMark
-	s.publisher.addTask(func() { _ = s.store.SetRegisterMark(mark) }) // The store returns the failure from its next write.
+	return missingVoteEpoch, s.store.SetRegisterMark(storage.RegisterMark{RegisterID: n.guard.GetRegisterID(), MissingVoteEpoch: missingVoteEpoch})
 }
 
 func (s *session) startWALWriter() *walWriter {

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -91,8 +90,6 @@ type fencedValidator struct {
 	chain    *storagetest.Chain
 	// original has had one start, and duplicate is a copy of it.
 	original, duplicate string
-	// status is the one that each start reaches.
-	status replica.Status
 }
 
 func newFencedValidator(t *testing.T) *fencedValidator {
@@ -109,7 +106,7 @@ func newFencedValidator(t *testing.T) *fencedValidator {
 	return v
 }
 
-type startResult struct{ isStaleWithoutRegister, isStale, isKnownCurrent bool }
+type startResult struct{ isStaleWithoutRegister, isStale bool }
 
 func (v *fencedValidator) startOn(t *testing.T, directory string) (result startResult) {
 	options := v.chain.GetOptions(nil)
@@ -117,15 +114,8 @@ func (v *fencedValidator) startOn(t *testing.T, directory string) (result startR
 	store, recovery := storagetest.OpenStore(t, options)
 	result.isStaleWithoutRegister = recovery.IsStale
 	v.guard = fencing.NewGuard(fencing.Config{Register: v.register, Owner: rand.Text(), ObserveRequest: v.observeRegisterRequest})
-	s := &session{node: v.node, store: store, publisher: startWorker()}
-	_, err := s.acquireRegister(recovery)
+	_, err := (&session{node: v.node, store: store}).acquireRegister(recovery)
 	require.NoError(t, err)
-	result.isKnownCurrent = s.registerMark.HasVoted
-	s.markRegisteredVote(&v.status)
-	published := make(chan struct{})
-	s.publisher.addTask(func() { close(published) })
-	<-published
-	s.publisher.stop()
 	require.NoError(t, store.Close())
 	result.isStale = recovery.IsStale
 	return result
@@ -136,34 +126,6 @@ func TestStaleStandbyLeavesTheFirstDiskCurrent(t *testing.T) {
 	validator := newFencedValidator(t)
 	require.True(t, validator.startOn(t, validator.duplicate).isStale)
 	require.False(t, validator.startOn(t, validator.original).isStale, "the first disk is behind its register")
-}
-
-// KB15, KB16, KB30
-func TestRegisterShowsADiskCurrentOnlyAfterAVoteUnderIt(t *testing.T) {
-	validator := newFencedValidator(t)
-	validator.status.IsKnownCurrent = true
-	require.False(t, validator.startOn(t, validator.original).isKnownCurrent)
-	validator.status.IsKnownCurrent = false
-	for range 2 {
-		require.True(t, validator.startOn(t, validator.original).isKnownCurrent)
-	}
-
-	// A reset on another host discards the registered votes.
-	_, _ = validator.register.resetValue()
-	validator.register.value = strings.Replace(validator.register.value, `"sequence":0`, `"sequence":1`, 1)
-	require.Equal(t, startResult{}, validator.startOn(t, validator.original))
-}
-
-func TestRegisterShowsNoImageCurrent(t *testing.T) {
-	validator := newFencedValidator(t)
-	validator.status.IsKnownCurrent = true
-	validator.startOn(t, validator.original)
-	validator.status.IsKnownCurrent = false
-	image := t.TempDir()
-	require.NoError(t, os.CopyFS(image, os.DirFS(validator.original)))
-	require.NoError(t, storage.Vouch(image))
-	require.Equal(t, startResult{isKnownCurrent: true}, validator.startOn(t, validator.original))
-	require.Equal(t, startResult{isStale: true}, validator.startOn(t, image))
 }
 
 func TestImageIsStaleDespiteAVouch(t *testing.T) {

@@ -39,8 +39,6 @@ type session struct {
 	publisher  *worker
 
 	hasStoredConflict bool
-	// registerMark is zero without a fencing register.
-	registerMark storage.RegisterMark
 }
 
 // runSessions runs one session, and another after each state sync or restore from the archive.
@@ -184,7 +182,7 @@ func (s *session) newMachine(recovery *storage.Recovery, missingVoteEpoch uint64
 		Certificate:       recovery.Certificate,
 		IsStale:           recovery.IsStale,
 		IsVouched:         n.vouch.recordOpen(recovery),
-		IsKnownCurrent:    n.syncingDisk.recordOpen(recovery, n.Membership) || s.registerMark.HasVoted,
+		IsKnownCurrent:    n.syncingDisk.recordOpen(recovery, n.Membership),
 		HasLostVotes:      recovery.HasLostVotes,
 		AwaitsOffline:     recovery.AwaitsOffline,
 		MissingVoteEpoch:  missingVoteEpoch,
@@ -311,7 +309,6 @@ func (s *session) publishStatus(now time.Time, status replica.Status) {
 	s.node.server.SetAdmission(status.Admission, status.HasBacklog)
 	s.node.health.setStatus(now, status)
 	s.node.vouch.recordStatus(&status)
-	s.markRegisteredVote(&status)
 	s.tickMembership(&status)
 	s.storeConflict(status.Conflict)
 	s.node.threads.sampleUsage(now)

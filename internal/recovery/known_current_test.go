@@ -13,7 +13,6 @@ func TestKnownCurrentDiskPassesAfterTheTimeoutInABareQuorum(t *testing.T) {
 		f.sendReplies(1, f.parameters.Quorum-1, Progress{HighestNumber: testStartNumber})
 		f.runFor(StalledNetworkTimeout - time.Second)
 		require.False(t, f.hasPassed())
-		require.Equal(t, isKnownCurrent, f.GetPermissions().IsKnownCurrent)
 		f.runFor(time.Second)
 		require.Equal(t, isKnownCurrent, f.hasPassed())
 	}

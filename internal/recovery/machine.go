@@ -50,8 +50,7 @@ type Config struct {
 	IsStale              bool
 	// IsVouched means that the operator has declared the disk current.
 	IsVouched bool
-	// IsKnownCurrent means that a start has had Permissions.IsKnownCurrent on this disk, and that the host can exclude a rollback
-	// since: by a fencing register, or because that start was in this process.
+	// IsKnownCurrent means that this process has voted on this disk, and has since only replaced a slow replay by a state sync.
 	IsKnownCurrent bool
 	// HasRegister means that a fencing register would have shown a rollback of the disk (R19).
 	HasRegister bool

@@ -57,8 +57,6 @@ type Permissions struct {
 	CanCosign bool
 	// HasAllLiveVotes means that the validator votes, and has all its votes of the live epochs whatever disk it has started on.
 	HasAllLiveVotes bool
-	// IsKnownCurrent means that the validator votes, or that its disk is not stale and has Config.IsKnownCurrent.
-	IsKnownCurrent bool
 	// NeedsApprovals means that the validator has lost votes, so it states no claim and needs Machine.CheckApprovals (R16).
 	NeedsApprovals bool
 	// FirstOwnEpoch is the first epoch in which this start may seal batches.
@@ -68,7 +66,7 @@ type Permissions struct {
 // GetPermissions returns the present Permissions. Any other method, a job or a checkpoint can change them.
 func (m *Machine) GetPermissions() Permissions {
 	return Permissions{
-		CanStore: m.canStore(), CanVote: m.isVoting(), CanCosign: m.isCosigning(), IsKnownCurrent: m.isVoting() || m.config.IsKnownCurrent && !m.isStale(),
+		CanStore: m.canStore(), CanVote: m.isVoting(), CanCosign: m.isCosigning(),
 		HasAllLiveVotes: m.hasAllLiveVotes(), NeedsApprovals: m.hasLostVotes(), FirstOwnEpoch: m.firstOwnEpoch,
 	}
 }

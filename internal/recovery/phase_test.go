@@ -41,7 +41,7 @@ func TestPhasesOfARolledBackDisk(t *testing.T) {
 
 	f.ackReservation()
 	f.TickRestart(f.now)
-	require.Equal(t, Permissions{CanStore: true, CanVote: true, HasAllLiveVotes: true, IsKnownCurrent: true, FirstOwnEpoch: testStartNumber + 3}, f.GetPermissions())
+	require.Equal(t, Permissions{CanStore: true, CanVote: true, HasAllLiveVotes: true, FirstOwnEpoch: testStartNumber + 3}, f.GetPermissions())
 	f.StopVoting()
 	f.requirePhase(PhasePassed, true)
 }

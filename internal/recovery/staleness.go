@@ -63,7 +63,7 @@ func (m *Machine) tickStaleTest() {
 	case m.countPassingReplies() >= m.countStaleTestReplies():
 		m.passStaleTest()
 	case m.config.IsKnownCurrent && m.hasTestTimedOut() && m.counts.currentCount >= m.parameters.Quorum-1:
-		m.passStaleTest() // The start equals the end of a pause. The others have had the time to show a proof against the host.
+		m.passStaleTest() // The start equals the end of a pause. The others have had the time to show a standby's signature.
 	case saved.hasOpenTestOnDisk:
 		m.becomeDeferred()
 	case saved.openTest == nil && m.getHighestNumber() > m.getAppliedNumber() && (hasReplies || m.hasTestTimedOut() || m.counts.hasLaggingReply && m.isLagging(m.getAppliedNumber())):

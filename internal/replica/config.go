@@ -107,7 +107,7 @@ type Config struct {
 	HasLostVotes bool
 	// AwaitsOffline means that a validator with lost votes needs an answer of every other one, because an offline one can hold final payments.
 	AwaitsOffline bool
-	// IsKnownCurrent means that a Status of this disk has had IsKnownCurrent, and that the host can exclude a rollback since (R13).
+	// IsKnownCurrent means that this process had Status.IsKnownCurrent before the state sync that has just ended (R13).
 	IsKnownCurrent bool
 	// HasRegister means that a fencing register would have shown a rollback of the disk (R15, R19).
 	HasRegister bool

@@ -11,38 +11,17 @@ import (
 
 func markKnownCurrent(config *Config) { config.IsKnownCurrent = true }
 
-// KB16
-func TestBareQuorumOfKnownCurrentDisksResumes(t *testing.T) {
-	runWithBothReservations(t, []int{6, 8}, func(_ *testing.T, n *testNetwork) {
-		clear(n.replicas)
-		for index := range n.genesis.Parameters.Quorum {
-			n.startValidator(index, markKnownCurrent)
-		}
-		n.requireResumption(len(n.disks))
-		n.startValidator(0, markKnownCurrent)
-		n.requireResumption(len(n.disks))
-	})
+func TestVoterIsNotKnownCurrentIfThePeersHavePrunedTheirLogs(t *testing.T) {
+	n := cutOffBeyondAnImage(t, 6)
+	for index := 1; index < len(n.replicas); index++ {
+		n.replicas[index].config.Store = prunedStore{n.disks[index]}
+	}
+	n.waitUntil("a request for an image", func() bool { return n.replicas[0].downloader.IsAwaitingImage() })
+	require.True(t, n.replicas[0].isVoting())
+	require.False(t, n.replicas[0].GetStatus().IsKnownCurrent)
 }
 
-// KB15
-func TestKnownCurrentDisksCompleteAQuorumBeforeTheirLongReservationsEnd(t *testing.T) {
-	n := startLongTestNetwork(t, 3)
-	clear(n.replicas[:2])
-	n.runCheckpointCount(2, 4)
-	clear(n.replicas[n.genesis.Parameters.Quorum:])
-	n.startValidator(0, markKnownCurrent)
-	n.startValidator(1, markKnownCurrent)
-	n.requireResumption(len(n.disks))
-}
-
-// KB30: validator 1 has just returned from a crash, so it claims the latest reservation for everybody.
-func TestKnownCurrentDiskResumesDespiteAClaim(t *testing.T) {
-	n := returnAfterCrashedPeer(t, 2*time.Second)
-	n.startValidator(0, markKnownCurrent)
-	n.requireResumption(len(n.disks))
-}
-
-// The register was rolled back with the disk, so only the peers can show the lost votes.
+// A standby with the same key has voted meanwhile, which only the peers can show.
 func TestKnownCurrentDiskAwaitsAProofOfARollback(t *testing.T) {
 	n := startTestNetwork(t, 6, 3)
 	image := n.disks[0].copyAfterPowerLoss()
@@ -57,5 +36,4 @@ func TestKnownCurrentDiskAwaitsAProofOfARollback(t *testing.T) {
 	n.startValidator(3)
 	n.runFor(3 * time.Second)
 	require.True(t, n.disks[0].isStale)
-	require.False(t, machine.GetStatus().IsKnownCurrent)
 }

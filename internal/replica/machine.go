@@ -109,7 +109,7 @@ type Status struct {
 	IsObserver bool
 	// LacksReservation means that the validator votes, and applies no further certified checkpoint until a quorum has acked its reservation (R13).
 	LacksReservation bool
-	// IsKnownCurrent is recovery.Permissions.IsKnownCurrent.
+	// IsKnownCurrent means that the validator votes, and has asked for an image in place of a replay after which it would have voted on (R13).
 	IsKnownCurrent bool
 	// IsUpgradeDue means that the network will activate a wire version that this binary lacks.
 	IsUpgradeDue bool

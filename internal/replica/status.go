@@ -19,7 +19,7 @@ func (r *Replica) GetStatus() Status {
 		BlockReason: r.coordinator.GetBlockReason(), HasLostVotes: r.recovery.GetPermissions().NeedsApprovals, Conflict: r.conflict,
 		Admission: r.gateway.GetAdmission(), HasBacklog: r.queueDelays.HasBacklog(), SilenceAge: r.reads.MeasureSilenceAge(),
 	}
-	status.IsKnownCurrent = r.recovery.GetPermissions().IsKnownCurrent
+	status.IsKnownCurrent = r.isVoting() && r.downloader.HasLeftSlowReplay()
 	status.LacksReservation = r.isVoting() && status.HighestCertificate > status.Checkpoint && !r.recovery.IsLagging() && !r.recovery.IsReserved(r.header.Number+1)
 	switch {
 	case r.conflict != nil:

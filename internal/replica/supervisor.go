@@ -153,7 +153,7 @@ func (s *Supervisor) startMember(scope *scope, isContinuing bool) error {
 		s.member.Machine = host.WrapReplica(config, created)
 	}
 	host.Records, host.Reservations, host.IsVouched = nil, nil, false
-	host.isConfirmedCandidate = false
+	host.IsKnownCurrent, host.isConfirmedCandidate = false, false
 	host.Seed = protocol.ComputeDigest("voltra/next-seed/1", scope.members.NetworkID, host.Seed[:])
 	return nil
 }
@@ -165,7 +165,6 @@ func (s *Supervisor) endMember() (isContinuing bool) {
 	config.Certificate = ended.config.Certificate
 	ended.config.Egress.RemoveFlows()
 	config.IsStale, config.HasLostVotes = ended.recovery.GetPhase().IsStale(), ended.recovery.GetPermissions().NeedsApprovals
-	config.IsKnownCurrent = config.IsKnownCurrent && config.HasRegister && !config.IsStale // Only a register excludes a standby's votes in the next series.
 	if !config.IsStale {
 		config.MissingVoteEpoch, config.FirstStampNumber = 0, 0
 	}

@@ -22,9 +22,6 @@ type RegisterMark struct {
 	RegisterID string `json:"register_id"`
 	// MissingVoteEpoch is the last epoch in which the directory lacked registered votes at the last start, or 0.
 	MissingVoteEpoch uint64 `json:"missing_vote_epoch"`
-	// HasVoted means that the validator has voted on this directory under RegisterID, and that no start since was stale.
-	// A register knows nothing from before its creation, so only then does it show that the directory is current (R13).
-	HasVoted bool `json:"has_voted,omitempty"`
 }
 
 // ReadRegisterMark returns the mark of directory. A damaged mark is found and is zero, because the next start derives it from the register again.

@@ -19,7 +19,7 @@ Keeping the pass across a state sync would solve the first. No threshold solves 
 Five processes, 1 Mbit/s, a partition of 90 checkpoints with 97,000 payments, an interval of 8, one run each: ready after 24 s and 2.6 MB, instead of 111 s and 13.5 MB.
 
 **Second fix** (`node/syncing_disk.go`). At first it also kept to the log if the quorum needed it, and at the sizes of KB16, where a model reviewer had halted six validators by crashing two during the download.
-With a second validator killed in the run above, payments resumed after 98 s. A voter's disk is now [known to be current](../../docs/restarts.md#disks-that-are-known-to-be-current) after its state sync, so both conditions are gone. That run was not repeated.
+With a second validator killed in the run above, payments resumed after 98 s. A voter's disk is now [known to be current](../../docs/restarts.md#disks-that-are-known-to-be-current) after such a state sync, so both conditions are gone. That run was not repeated.
 
 **Cost.** Such a validator has no record of the skipped payments. In a bare quorum, it votes 10 s after the download.
 

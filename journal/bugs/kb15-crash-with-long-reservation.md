@@ -1,6 +1,6 @@
 # KB15: a crash above 128 validators, with a short downtime
 
-**Found by** a model's reasoning about [long reservations](../disk-identity.md#above-128-validators). **Partly fixed:** up to 512 validators, and at any size with a fencing register.
+**Found by** a model's reasoning about [long reservations](../disk-identity.md#above-128-validators). **Partly fixed:** up to 512 validators.
 
 **Symptom.** A validator that crashed, and returned after two checkpoints but before the end of its reservation, was marked stale.
 
@@ -41,9 +41,7 @@ One simulator run each of 512 validators, 8 to a machine, at 100 payments/s for 
 The cost was not measured on real processes or at the peak rate. In one run of 130 processes, 39 were killed, and 45 others stopped four checkpoints later. A payment was final 2.5 s after the last of the 39 had started again.
 Between 129 and 512 validators, an image now passes by the rule of the smaller networks, which loses no more votes than a pass by lag.
 
-**Third fix.** A disk that its fencing register shows current [passes in a bare quorum](../../docs/restarts.md#disks-that-are-known-to-be-current); see [KB16](kb16-intact-disks-wait.md).
-
-With long reservations and no register, no fix is possible for two or more such disks. Let A and B crash, and complete a bare quorum later. In another run they go on voting, too far away to be in any certificate,
+With long reservations no fix is possible for two or more such disks. Let A and B crash, and complete a bare quorum later. In another run they go on voting, too far away to be in any certificate,
 finalize a payment with the absent validators and f liars, and return to images. Their messages to the other validators are lost, so all honest ones that run have the same disks and messages in both.
 
-**Tests.** `TestCrashedDisksCompleteAQuorumInSampledNetwork`, `TestImageWithoutSignaturesIsStaleInSampledNetwork`, `TestKnownCurrentDisksCompleteAQuorumBeforeTheirLongReservationsEnd` and `TestOpenTestOutlastsACleanStopUntilTheOperatorVouches`. `TestCrashedDiskCompletesAQuorumBeforeItsLongReservationEnds` is expected to fail.
+**Tests.** `TestCrashedDisksCompleteAQuorumInSampledNetwork`, `TestImageWithoutSignaturesIsStaleInSampledNetwork` and `TestOpenTestOutlastsACleanStopUntilTheOperatorVouches`. `TestCrashedDiskCompletesAQuorumBeforeItsLongReservationEnds` is expected to fail.

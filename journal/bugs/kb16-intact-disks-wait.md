@@ -8,15 +8,14 @@
 | `touch`, `cp -al`, or `chown` to the same owner, after a clean stop | Any new change time counted as a restore | Fixed. The seal's birth time and the stored end of the log decide. A start empties a seal that has another link |
 | `chown` during a run that ends in a crash | The seal kept the change time of the start | Fixed. The running validator renews the seal |
 | `chown` after a crash | See below | Open |
-| A bare quorum where n+f is odd, also at the first start or after one restart | See below | Fixed with a fencing register. Without one, the validators wait unmarked, catch up, and name who is missing |
+| A bare quorum where n+f is odd, also at the first start or after one restart | See below | Open. The validators wait unmarked, catch up, and name who is missing |
 
 **A bare quorum.** Take six validators, with a quorum of four. In one run all stop, and A, B, C and D start. In another, C and D stop, and A, B, E and F finalize payments.
 Then A and B return to images from when C and D stopped, and start with them. The four have the same disks and messages in both runs, so a rule that resumes the first forks the second, without a liar.
 Images of never-started directories give the same pair for a first start. For one restart, let A be the image and B a liar that repeats its old state, while C and D were cut off.
 So the test keeps its n - quorum + f + 1 replies. Once E and F return, A and B are stale. If C and D learn that before they hear a survivor, they still have only three replies each. Either could have voted with A, B and a liar, so they wait for `vouch --disk-is-current`.
 
-**With a fencing register,** the two runs differ, because the images are behind their registers. But every disk took the stale test. One that has voted under its register and is not behind now [passes with the replies of a bare quorum](../../docs/restarts.md#disks-that-are-known-to-be-current).
-`register.json` records that vote, since `init` and `reset` accept any disk. The cost is in a case outside the assumptions: a register that is rolled back together with its disk now needs a peer's proof to be found.
+**Trusting a fencing register** was built, and [undone](kb1921-register-replaced-a-reply.md).
 
 **`chown` after a crash.** `cp -p` over the old files and then `chown` leaves the inodes, birth times, contents and modification times of a crash at the time of the backup, and both have new change times.
 A position in the name of a file with a known birth time would show both `cp` and `rsync --inplace --delete`. It was not built: a rename at each sync fails every `cp` or `tar` of a running validator, and a power loss undoes it. The peers cannot tell either, if all have stopped and the backup is from their last checkpoint. So a rule that resumes after the crash also resumes on that restore.
@@ -28,7 +27,7 @@ A crash before the next such sync leaves the disk stale. In a network without a 
 **Cost.** Up to ten times a second, a sync reads the attributes of seven files.
 
 **Tests.** `TestUnsignedClaimsKeepTheTestOpenWithoutAMark`, `TestAttributeChangeAfterACleanStopIsNotStale`, `TestTwoOldImagesAndTwoLaggingValidatorsOfSixWaitForASurvivor`,
-`TestAttributeChangeDuringARunThatCrashesIsNotStale`, `TestRenewedSealHidesNoRestore`, `TestBareQuorumOfKnownCurrentDisksResumes`, and on processes `TestEtcdBareQuorumOfSixResumesAfterARestart`.
+`TestAttributeChangeDuringARunThatCrashesIsNotStale`, `TestRenewedSealHidesNoRestore`.
 Expected to fail: `TestBareQuorumOfSixResumesAlone`, `TestAttributeChangeAfterACrashIsNotStale`.
 
 ## Two related reports

@@ -48,9 +48,9 @@ The reviewer found no unsafe run within f. Beyond f, cosigning lost payments ([K
 | It trusts the others' signatures, without a nonce | Two validators that lose their votes could each cosign the other's earlier vote |
 
 **Later fixes.** Up to 512 validators, a crash causes no claim any more, because each checkpoint is reserved ([KB15](kb15-crash-with-long-reservation.md), `TestCrashedDisksCompleteAQuorumInSampledNetwork`).
-A disk that its fencing register shows current passes despite any claim ([KB16](kb16-intact-disks-wait.md), `TestKnownCurrentDiskResumesDespiteAClaim`).
+Trusting a fencing register was built, and [undone](kb1921-register-replaced-a-reply.md).
 
-**Still open** without a register. These wait unmarked, name the cause, and resume with more validators or `vouch --disk-is-current`:
+**Still open.** These wait unmarked, name the cause, and resume with more validators or `vouch --disk-is-current`:
 
 - *A quorum needs an unconfirmed disk right after an upgrade or a restart of all.* Any rule that resumes there loses the payments of KB173. `TestQuorumResumesAfterAnUpgradeWithALaggingDisk` is expected to fail.
 - *A quorum needs two unconfirmed disks, or one where n+f is odd* ([KB16](kb16-intact-disks-wait.md)). No fix is possible. Of ten validators, A and B stop early, and A to G start the new binary.
