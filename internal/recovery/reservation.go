@@ -28,6 +28,7 @@ const (
 	// lostEpochCount epochs above Config.RecoveredNumber can have reservations that the log lacks.
 	lostEpochCount           = 2
 	reservationRetryInterval = 200 * time.Millisecond
+	sampledRetryInterval     = 2 * time.Second
 	// requestSpacing spreads the requests of a validator with a partial sample, which would otherwise delay the rounds after each checkpoint.
 	requestSpacing = 2 * time.Millisecond
 )
@@ -204,10 +205,19 @@ func (m *Machine) tickReservation(now time.Time) {
 	if !isNew && state.confirmedEpoch >= lastEpoch {
 		return
 	}
-	if isNew || now.Sub(state.requestedAt) >= max(reservationRetryInterval, m.getPassDuration()) && state.passPosition == m.validatorCount {
+	if isNew || now.Sub(state.requestedAt) >= m.getRetryInterval() && state.passPosition == m.validatorCount {
 		state.requestedAt, state.passPosition = now, 0
 	}
 	m.requestShortAcks(now)
+}
+
+// getRetryInterval returns the time between two passes for one reservation. A voter with a partial sample waits for
+// longer than the queues of a congestion, which its repeated requests and their acks would otherwise sustain.
+func (m *Machine) getRetryInterval() time.Duration {
+	if m.isVoting() && !m.parameters.IsSampleComplete() {
+		return sampledRetryInterval
+	}
+	return max(reservationRetryInterval, m.getPassDuration())
 }
 
 // getPassDuration returns the time over which one request to each validator is spread.
