@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/statefile"
 	"voltra.dev/voltra/payment"
 )
@@ -19,10 +20,14 @@ const maxConcurrentCaptures = 128
 // maxJournalLineBytes bounds a torn line of the journal, whose lines have about 770 to 930 bytes.
 const maxJournalLineBytes = 1024
 
+// maxCaptureEpochDistance exceeds the distance from a recent checkpoint to the last epoch of any capture that was signed on its chain.
+const maxCaptureEpochDistance = 32
+
 // CaptureStatus is the state of one voucher after Client.CaptureFares.
 type CaptureStatus string
 
-// Only CaptureFinal and CaptureEarlier mean that money has moved. CaptureFinal is the first report of that payment.
+// Only CaptureFinal and CaptureEarlier mean that money has moved. CaptureFinal is the first report of that fare.
+// A capture that a restore of the network has lost is sent again, and is then CaptureEarlier with another PaymentID.
 const (
 	CaptureFinal   CaptureStatus = "captured"
 	CaptureEarlier CaptureStatus = "captured_earlier"
@@ -110,11 +115,16 @@ type depot struct {
 	journal *statefile.Log[journalRecord]
 	// startTime follows the signing of all fares.
 	startTime time.Time
-	// records holds the journal as it was opened.
-	records map[payment.Voucher]journalRecord
+	// records holds the journal as it was opened, and journaledCaptures its last final capture of each number.
+	records           map[payment.Voucher]journalRecord
+	journaledCaptures map[voucherNumber]payment.Signed
+	// registerReads maps the address of a register to the func() (Account, error) that reads it once.
+	registerReads sync.Map
+	// fetchLatestHeader asks the gateways once.
+	fetchLatestHeader func() (*ledger.Header, error)
 
 	finalMutex    sync.Mutex
-	finalCaptures map[voucherNumber]payment.Signed
+	finalCaptures map[voucherNumber]payment.Signed // of this call
 
 	epochLock       chan struct{} // capacity 1; guards the following fields, also during a request
 	lastEpoch       uint64
@@ -132,11 +142,18 @@ func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []F
 	defer func() { err = errors.Join(err, journal.Close()) }()
 	d := &depot{
 		client: c, network: c.config.Network.GetID(), key: config.Key, journal: journal, startTime: time.Now(), epochLock: make(chan struct{}, 1),
-		records: map[payment.Voucher]journalRecord{}, finalCaptures: map[voucherNumber]payment.Signed{},
+		records: map[payment.Voucher]journalRecord{}, journaledCaptures: map[voucherNumber]payment.Signed{}, finalCaptures: map[voucherNumber]payment.Signed{},
 	}
+	d.fetchLatestHeader = shareResult(func() (*ledger.Header, error) {
+		ctx, cancel := context.WithTimeout(ctx, forgottenOutcomeTimeout)
+		defer cancel()
+		return c.fetchHeader(ctx, nil)
+	})
 	for _, record := range records {
-		d.records[record.Payment.GetVoucher()] = record
-		d.indexCapture(&record)
+		voucher := record.Payment.GetVoucher()
+		if d.records[voucher] = record; record.Status == payment.StatusFinal {
+			d.journaledCaptures[getVoucherNumber(&voucher)] = record.Payment
+		}
 	}
 	settling, captures := d.mergeFares(fares, config.CapturesOpenHolds)
 	var running sync.WaitGroup
@@ -167,10 +184,13 @@ func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []F
 func (d *depot) captureVoucher(ctx context.Context, fare *Fare, capture *Capture) (err error) {
 	voucher := &fare.Voucher.Voucher
 	record, isRecorded := d.records[*voucher]
-	if _, isCaptured := d.getFinalCapture(voucher); isCaptured {
+	if isCaptured, err := d.isNumberCaptured(ctx, voucher); err != nil {
+		return err
+	} else if isCaptured {
 		capture.Status = CaptureUnattributed // attributeNumbers compares the vouchers.
 		return nil
 	}
+	isRecorded = isRecorded && record.Status != payment.StatusFinal && !d.isBeyondLedger(&record)
 	var refusal error
 	defer func() { err = errors.Join(err, refusal) }()
 	for isResumed := isRecorded && record.Status == payment.StatusPending; ctx.Err() == nil; isRecorded, isResumed = true, false {
@@ -213,12 +233,50 @@ func (d *depot) captureVoucher(ctx context.Context, fare *Fare, capture *Capture
 	return ctx.Err()
 }
 
+// isNumberCaptured compares a final capture of the journal with its register, because a restore of the network can have lost it.
+// A false result needs no proof: the ledger refuses a second capture, and recordOutcome never reports the number as CaptureFinal again.
+func (d *depot) isNumberCaptured(ctx context.Context, voucher *payment.Voucher) (bool, error) {
+	journaled, isJournaled := d.journaledCaptures[getVoucherNumber(voucher)]
+	if _, isCaptured := d.getFinalCapture(voucher); isCaptured || !isJournaled {
+		return isCaptured, nil
+	}
+	address := payment.ComputeRegisterAddress(voucher.ComputeAddress(), voucher.Number/payment.VouchersPerRegister)
+	readRegister, _ := d.registerReads.LoadOrStore(address, shareResult(func() (Account, error) {
+		ctx, cancel := context.WithTimeout(ctx, explanationTimeout)
+		defer cancel()
+		return d.client.readAccountAfter(ctx, address, 0)
+	}))
+	register, err := readRegister.(func() (Account, error))()
+	if err != nil {
+		return false, fmt.Errorf("the journal has the final capture %s of its number, but its register was not read: %w", journaled.ComputeID(d.network), err)
+	}
+	return !voucher.IsCapturable(register.NextSequence), nil
+}
+
+// shareResult is sync.OnceValues with a channel, on which testing/synctest can advance its clock.
+func shareResult[T any](compute func() (T, error)) func() (T, error) {
+	lock, computeOnce := make(chan struct{}, 1), sync.OnceValues(compute)
+	return func() (T, error) {
+		lock <- struct{}{}
+		defer func() { <-lock }()
+		return computeOnce()
+	}
+}
+
+// isBeyondLedger reports whether record is from epochs that a restore has lost, and that the ledger is still far from.
+func (d *depot) isBeyondLedger(record *journalRecord) bool {
+	header, err := d.fetchLatestHeader()
+	return err == nil && isRecent(header) && record.Payment.LastEpoch > header.Number+maxCaptureEpochDistance
+}
+
 // recordOutcome omits a second final capture of a number. That is the first one again, found for a voucher that differs only in its amount.
+// isFirst is also false for a capture that replaces a lost one, which an earlier call has reported.
 func (d *depot) recordOutcome(record *journalRecord) (isFirst bool, err error) {
 	if !d.indexCapture(record) {
 		return false, nil
 	}
-	return true, d.journal.Append(record)
+	_, isJournaled := d.journaledCaptures[getVoucherNumber(new(record.Payment.GetVoucher()))]
+	return !isJournaled, d.journal.Append(record)
 }
 
 // indexCapture returns false if record is final and its number has a final capture already.

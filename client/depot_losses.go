@@ -134,10 +134,17 @@ func (d *depot) attributeNumbers(fares []*Fare, captures []Capture) {
 	}
 	for index := range captures {
 		capture, voucher := &captures[index], &fares[index].Voucher.Voucher
+		journaled, isJournaled := d.journaledCaptures[getVoucherNumber(voucher)]
+		if isJournaled && capture.Loss == LossUnfunded { // The reserve has funded it, so a restore has lost a deposit too.
+			capture.IsOwnerDishonest = false
+		}
 		if capture.Status != CaptureUnattributed {
 			continue
 		}
 		final, isCaptured := d.getFinalCapture(voucher)
+		if !isCaptured {
+			final, isCaptured = journaled, isJournaled
+		}
 		if digest := voucher.ComputeDigest(d.network); isCaptured && final.GetVoucher().ComputeDigest(d.network) == digest {
 			capture.setCaptured(CaptureEarlier, &final, d.network)
 		} else if isCaptured {

@@ -26,17 +26,18 @@ var ErrRecoveryUnfunded = errors.New("the recovery account is set, but it is not
 
 // findTransfer returns the request by which a repeated call pays payee once, and the state of its payment, or 0 without one. sequence is the next one of payee.
 // It skips each earlier payment that is refused, or that has no outcome and cannot apply after checkpoint. So the caller must have seen the need in that checkpoint.
-func (w *Wallet) findTransfer(payee payment.Address, amount, sequence, checkpoint uint64) (request payment.Request, state walletstate.State, err error) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.lifetime.Err() != nil {
-		return request, 0, ErrWalletClosed
-	}
+// A payment that a restore has lost counts as pending, unless the restored chain is far from its last epoch.
+func (w *Wallet) findTransfer(ctx context.Context, payee payment.Address, amount, sequence, checkpoint uint64) (request payment.Request, state walletstate.State, err error) {
 	request = payment.Request{Payee: payee, Amount: amount, MinAmount: 1, ExpiresAt: uint64(time.Now().Add(depositLifetime).Unix())}
 	for attempt := uint64(0); ; attempt++ {
 		request.Reference = payment.Reference(binary.BigEndian.AppendUint64([]byte("voltra/k"), attempt<<48|sequence))
-		record, isFound, err := w.findSale(request)
-		if status := record.GetStatus(); err != nil || !isFound || status.IsPaid() || status == payment.StatusPending && record.Signed.LastEpoch > checkpoint {
+		record, err := w.compareSale(ctx, request)
+		if record.IsLost() && record.Signed.LastEpoch > checkpoint+payment.MaxLifetimeEpochs {
+			continue
+		} else if record.IsLost() {
+			record.State = walletstate.StatePending
+		}
+		if status := record.GetStatus(); err != nil || record.State == 0 || status.IsPaid() || status == payment.StatusPending && record.Signed.LastEpoch > checkpoint {
 			return request, record.State, err
 		}
 	}
@@ -71,7 +72,7 @@ func (w *Wallet) SetRecoveryAccount(ctx context.Context, account, recovery payme
 	}
 	result, err := w.createKeyRecord(ctx, recordType, account, recovery)
 	if deposit := c.config.Network.minFirstDeposit; (err == nil || errors.Is(err, ErrKeyRecorded)) && funds.Balance < deposit {
-		request, _, fundingError := w.findTransfer(recovery, deposit-funds.Balance, funds.NextSequence, latest.Number)
+		request, _, fundingError := w.findTransfer(ctx, recovery, deposit-funds.Balance, funds.NextSequence, latest.Number)
 		if fundingError == nil {
 			_, fundingError = w.sendTransfer(ctx, request)
 		}
@@ -106,7 +107,7 @@ func (w *Wallet) createKeyRecord(ctx context.Context, recordType payment.KeyReco
 	if existing.IsVerified { // Only the outcome of an earlier payment is missing.
 		checkpoint = 0
 	}
-	request, state, err := w.findTransfer(record, c.config.Network.minFirstDeposit, 0, checkpoint)
+	request, state, err := w.findTransfer(ctx, record, c.config.Network.minFirstDeposit, 0, checkpoint)
 	assignment := keyAssignment{recordType, account, proven.index, key}
 	if err != nil {
 		return Result{}, err

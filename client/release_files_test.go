@@ -118,8 +118,8 @@ func TestReleasedReaderLogAndJournalKeepTheirFares(t *testing.T) {
 		captures, err := f.newClient(t, serveBadGateway).CaptureFares(t.Context(), DepotConfig{Key: f.shopKey, JournalPath: f.getPath("depot.journal")}, fares[:1])
 		require.NoError(t, err)
 		require.Len(t, captures, 1)
-		require.Equal(t, CaptureEarlier, captures[0].Status)
-		require.Equal(t, "393a7366194118aa67a568d410b46e7749b4c65bd9704b8513d7a16d64c27c48", captures[0].PaymentID.String())
+		require.Equal(t, CaptureUnknown, captures[0].Status, "no register confirms the journal")
+		require.Contains(t, captures[0].Detail, "final capture 393a7366194118aa67a568d410b46e7749b4c65bd9704b8513d7a16d64c27c48")
 	})
 }
 

@@ -35,7 +35,7 @@ type ReserveAccount struct {
 }
 
 // readAccountAfter returns an account with its recent payments, in a checkpoint of at least minCheckpoint.
-// It is one step of a longer call, so it waits while the gateways are not ready.
+// It is one step of a longer call, so it waits while the gateways are not ready or limit its rate.
 func (c *Client) readAccountAfter(ctx context.Context, address payment.Address, minCheckpoint uint64) (Account, error) {
 	ctx, cancel := c.limitContext(ctx)
 	defer cancel()
@@ -45,7 +45,7 @@ func (c *Client) readAccountAfter(ctx context.Context, address payment.Address, 
 			account, err = c.queryAccountProof(ctx, address, minCheckpoint, account)
 		}
 		failure, hasStatus := errors.AsType[*statusError](err)
-		if !hasStatus || failure.Status != http.StatusServiceUnavailable {
+		if !hasStatus || failure.Status != http.StatusServiceUnavailable && failure.Status != http.StatusTooManyRequests {
 			return account, err
 		}
 		if sleepFor(ctx, max(failure.retryAfter, pollInterval)); ctx.Err() != nil {

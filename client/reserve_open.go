@@ -63,6 +63,9 @@ func (f ReserveFile) Open(ctx context.Context, wallet *Wallet, operator payment.
 		return ReserveStatus{}, err
 	}
 	o := &reserveOpening{file: f, wallet: wallet, client: c, amount: amount, deadline: uint64(deadline.Unix()), state: state, checksUnusedNumbers: state.Deadline > 0}
+	if err := o.dropLostHistory(ctx); err != nil {
+		return ReserveStatus{}, err
+	}
 	for ended, isDone := (endedPayment{}), false; !isDone; {
 		if !deadline.After(time.Now()) || deadline.Unix() > payment.MaxDeadline {
 			return ReserveStatus{}, fmt.Errorf("deadline is %s, expected a time from now to %s", deadline.UTC().Format(time.RFC3339), payment.FormatTime(payment.MaxDeadline))

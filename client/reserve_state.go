@@ -17,7 +17,8 @@ const (
 	// firstReserveFileFormat has no checksum, and records no lock before its outcome.
 	firstReserveFileFormat = "voltra/reserve-file/1"
 	// claimLifetime is how long the first lock of a file excludes other files. It bounds the wait after a contested claim.
-	claimLifetime = 2 * time.Minute
+	claimLifetime           = 2 * time.Minute
+	maxEarlierDeadlineCount = 32
 )
 
 type reserveState struct {
@@ -32,6 +33,8 @@ type reserveState struct {
 	// Deadline is that of the latest lock of this file, which signs only vouchers that expire by then. It is 0 while another file can sign.
 	Deadline    uint64               `json:"deadline"`
 	Endorsement *payment.Endorsement `json:"endorsement,omitempty"`
+	// EarlierDeadlines holds those of the previous locks of this file, to one of which a restore of the network can return.
+	EarlierDeadlines []uint64 `json:"earlier_deadlines,omitempty"`
 	// EarlierEndorsements holds those of Vouchers with other expiries.
 	EarlierEndorsements []payment.Endorsement `json:"earlier_endorsements,omitempty"`
 	// Deposit and Lock are recorded before they are sent, and until Checkpoint reflects their outcomes.
@@ -221,6 +224,9 @@ func (s *reserveState) endLock(status payment.Status, evidence *reserveEvidence)
 	}
 	isFinal, isUncontested := status == payment.StatusFinal, account.NextSequence <= maxSequence
 	if account.Checkpoint.Cutoff.Unix() < int64(s.Deadline) || isFinal && isUncontested || !lock.IsClaim && (isFinal || isUncontested) {
+		if s.Deadline > 0 && s.Deadline < lock.Deadline {
+			s.EarlierDeadlines = append(s.EarlierDeadlines[max(len(s.EarlierDeadlines)+1-maxEarlierDeadlineCount, 0):], s.Deadline)
+		}
 		s.Deadline = max(s.Deadline, lock.Deadline)
 	}
 }
@@ -254,7 +260,7 @@ func (s *reserveState) applyEvidence(evidence *reserveEvidence, now time.Time) (
 	s.recordCaptures(evidence)
 	s.Vouchers = slices.DeleteFunc(s.Vouchers, func(record voucherRecord) bool { return s.hasPassed(record.ExpiresAt) })
 	if hasOtherSigner = s.Lock == nil && (s.hasForeignLock(evidence, now) || s.hasForeignCapture(evidence)); hasOtherSigner {
-		s.Deadline = 0
+		s.Deadline, s.EarlierDeadlines = 0, nil
 		s.replaceEndorsement(nil)
 	}
 	return hasOtherSigner

@@ -130,7 +130,7 @@ func (w *Wallet) Close() error {
 // amount and reference that is not refused, Send returns the outcome of that payment, with Result.IsRepeat. So after
 // an *OutcomeUnknownError or a crash, repeat the call. Without a reference, call Resume instead.
 // With a MinAmount, another amount is the same request, and another device's amount counts if a gateway proves it.
-// A reusable request counts as one without a reference.
+// A reusable request counts as one without a reference. A paid one counts as pending again if a certified account shows that a restore has lost it.
 //
 // Send replaces a cancelled payment only if the refusal was recorded, or the payment had expired, before
 // the call. It never replaces one that Cancel has named. The refusal of a request with a LastEpoch is permanent.
@@ -184,6 +184,9 @@ func (w *Wallet) runPurchase(ctx context.Context, purchase walletstate.StartPurc
 	} else if ctx.Err() != nil {
 		return walletstate.Reply{}, nil, fmt.Errorf("no payment was signed: %w", ctx.Err())
 	}
+	if _, err := w.compareSale(ctx, request); err != nil {
+		return walletstate.Reply{}, nil, err
+	}
 	_, _ = cryptorand.Read(purchase.FenceReference[:]) // It never returns an error.
 	reply, settlements, err := w.runCall(ctx, func(id walletstate.CallID) (walletstate.Event, error) {
 		record, isFound, err := w.findSale(request)
@@ -202,6 +205,29 @@ func (w *Wallet) runPurchase(ctx context.Context, purchase walletstate.StartPurc
 		return w.runPurchase(ctx, purchase, confirmUnpaid)
 	}
 	return reply, settlements, err
+}
+
+// compareSale returns the latest record of request. It first compares a paid one with the ledger, which a restore can have rolled back.
+func (w *Wallet) compareSale(ctx context.Context, request payment.Request) (walletstate.Record, error) {
+	record, _, err := w.lockAndFindSale(request)
+	if err != nil || !record.IsVerified || !record.GetStatus().IsPaid() {
+		return record, err
+	}
+	if _, _, err = w.runCall(ctx, func(id walletstate.CallID) (walletstate.Event, error) {
+		return walletstate.StartComparison{Call: id, Record: record}, nil
+	}); err == nil {
+		record, _, err = w.lockAndFindSale(request)
+	}
+	return record, err
+}
+
+func (w *Wallet) lockAndFindSale(request payment.Request) (record walletstate.Record, isFound bool, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.lifetime.Err() != nil {
+		return record, false, ErrWalletClosed
+	}
+	return w.findSale(request)
 }
 
 func validateRequest(request payment.Request) error {

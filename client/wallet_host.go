@@ -74,6 +74,9 @@ func (w *Wallet) applyEvent(event walletstate.Event) (reply walletstate.Reply, c
 	if w.writeCount >= w.rewriteThreshold && w.rewriteLog() != nil {
 		w.machine.Step(now, walletstate.WriteFailed{})
 	}
+	if proof, isProof := event.(walletstate.AccountProofEnded); isProof && w.loadLostSales(&proof) != nil {
+		event = walletstate.AccountProofEnded{} // The next lookup reports the damage of the index.
+	}
 	actions := w.machine.Step(now, event)
 	for index := range actions.Writes {
 		if w.writeCount++; w.log.Append(&actions.Writes[index]) != nil { // Every later Sync reports the failure.
@@ -88,6 +91,11 @@ func (w *Wallet) applyEvent(event walletstate.Event) (reply walletstate.Reply, c
 		}
 	}
 	return actions.Reply, callTasks
+}
+
+func (w *Wallet) loadLostSales(proof *walletstate.AccountProofEnded) (err error) {
+	w.machine.LoadLostSales(proof, func(yield func(walletstate.Record) bool) { err = cmp.Or(err, w.log.VisitSales(yield)) })
+	return err
 }
 
 func (w *Wallet) endTask(event walletstate.Event) {

@@ -64,6 +64,15 @@ func (w *Wallet) RefundAtTill(ctx context.Context, refund payment.Refund, till T
 		err = &DeclinedError{Code: CodeRefundIDConflict, Detail: fmt.Sprintf("refund %q of this reference exists with %s, or for another payment; a further refund needs its own ID", refund.ID, payment.FormatAmount(stored.Amount))}
 	case stored.Paid != nil:
 		paid := stored.Paid
+		if record, err := w.compareSale(ctx, refund.GetRequest(network)); err != nil {
+			return payment.Signed{}, Result{}, err
+		} else if record.IsLost() { // The refund is only reserved again.
+			stored.Paid = nil
+			if err := w.refunds.RecordPayment(stored); err != nil {
+				return payment.Signed{}, Result{}, err
+			}
+			break
+		}
 		return paid.Payment, Result{
 			PaymentID: w.computeID(&paid.Payment), Status: payment.StatusFinal, Epoch: paid.Epoch, Evidence: EvidenceWallet, IsRepeat: true, IsRepeatVerified: true, PaidAt: paid.PaidAt,
 		}, nil
@@ -78,9 +87,7 @@ func (w *Wallet) RefundAtTill(ctx context.Context, refund payment.Refund, till T
 
 // hasRecord is true after an error too, which Send then reports.
 func (w *Wallet) hasRecord(request payment.Request) bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	_, isFound, err := w.findSale(request)
+	_, isFound, err := w.lockAndFindSale(request)
 	return isFound || err != nil
 }
 

@@ -91,6 +91,8 @@ func (w *Wallet) describeFailure(ctx context.Context, reply *walletstate.Reply) 
 			len(reply.Uncancelled), payment.FormatAmount(newest.Amount), newest.Payee)}
 	case walletstate.FailureOutcomeUnknown:
 		return &OutcomeUnknownError{PaymentID: w.computeID(signed), Cause: errors.New("it has expired or is being cancelled, and its refusal is not verified yet")}
+	case walletstate.FailureContradicted:
+		return &OutcomeUnknownError{PaymentID: w.computeID(signed), Cause: errors.New("it was final, but the certified account lacks it, as after a restore of the network; repeat the call in a minute")}
 	case walletstate.FailureDistantLastEpoch:
 		cause := fmt.Errorf("last_epoch of the request is over %d epochs after the newest checkpoint that a gateway has proven before the timeout, so the payment might not be cancellable", payment.MaxLifetimeEpochs)
 		if reply.Record.State == walletstate.StatePending {

@@ -79,20 +79,35 @@ func readSale(transaction *bbolt.Tx, key walletstate.SaleKey) (record walletstat
 // FindPayment returns the payment of the first sale in the index that has payee and amount and that isSought accepts, or nil.
 func (l *Log) FindPayment(payee payment.Address, amount uint64, isSought func(*walletstate.Record) bool) (found *payment.Signed, err error) {
 	start := encodeSaleKey(walletstate.SaleKey{Payee: payee, Amount: amount})
-	err = l.index.viewSales(func(transaction *bbolt.Tx) error {
+	err = l.visitRange(start, len(start)-len(payment.Reference{}), func(record walletstate.Record) bool {
+		if isSought(&record) {
+			found = &record.Signed
+		}
+		return found == nil
+	})
+	return found, err
+}
+
+// VisitSales calls visit for each record of the index, until it returns false.
+func (l *Log) VisitSales(visit func(walletstate.Record) bool) error {
+	return l.visitRange(append(bytes.Clone(headKey), 0), 0, visit)
+}
+
+// visitRange visits the keys from start on that share its first prefixSize bytes.
+func (l *Log) visitRange(start []byte, prefixSize int, visit func(walletstate.Record) bool) error {
+	return l.index.viewSales(func(transaction *bbolt.Tx) error {
 		sales := transaction.Bucket(salesBucket)
 		node, err := findPredecessor(sales, start)
-		for err == nil && found == nil && bytes.HasPrefix(node.nextKey, start[:len(start)-len(payment.Reference{})]) {
+		for err == nil && !bytes.Equal(node.nextKey, headKey) && bytes.HasPrefix(node.nextKey, start[:prefixSize]) {
 			if node, err = decodeNode(node.nextKey, sales.Get(node.nextKey)); err == nil {
 				err = checkDigest(transaction, node.key, node.record)
 			}
-			if record, isValid := decodeIndexedRecord(node.record); isValid && isSought(&record) {
-				found = &record.Signed
+			if record, isValid := decodeIndexedRecord(node.record); isValid && !visit(record) {
+				break
 			}
 		}
 		return err
 	})
-	return found, err
 }
 
 // getExpiryKey returns nil if the record is invalid.

@@ -15,6 +15,10 @@ const (
 type accountQueries struct {
 	isReading, isProving bool
 	latestRead           AccountReadEnded
+	// currentProof is the latest one with IsCurrent.
+	currentProof AccountProofEnded
+	// comparisonDueTime is when latestRead is too old for StartComparison.
+	comparisonDueTime time.Time
 	// readDueTime is when the sequence number is too old for an exact payment from Send.
 	readDueTime time.Time
 	// currentProofCount counts the proofs with AccountProofEnded.IsCurrent.
@@ -89,6 +93,7 @@ func (e AccountProofEnded) applyTo(m *Machine) {
 	c.raiseSpentCount(e.NextSequence)
 	c.ProvenCheckpoint = max(c.ProvenCheckpoint, e.Checkpoint)
 	if e.IsCurrent {
+		m.account.currentProof = e
 		m.account.currentProofCount++
 		m.markPremature(e.Checkpoint)
 	}
@@ -96,7 +101,7 @@ func (e AccountProofEnded) applyTo(m *Machine) {
 		c.AssumedCount = 0
 		m.fillGaps()
 	}
-	if e.Checkpoint > 0 && e.Checkpoint >= max(c.HighestEpoch, c.ProvenCheckpoint) { // The account reflects every resolved payment.
+	if c.precedeCheckpoint(e.Checkpoint) {
 		m.dropLostSpends(&e)
 		c.ExplainedCount = min(c.ExplainedCount, c.SpentCount)
 	}

@@ -43,6 +43,12 @@ type StartDiscard struct {
 	ID   payment.ID
 }
 
+// StartComparison begins a call that compares the Record of a paid request with the ledger. A purchase answers from the record, so it must follow.
+type StartComparison struct {
+	Call   CallID
+	Record Record
+}
+
 // StartIdleWait begins a call that waits for the background tasks.
 type StartIdleWait struct{ Call CallID }
 
@@ -203,4 +209,5 @@ const (
 	FailureNotPending
 	FailureStillPayable
 	FailureAmountUnconfirmed // The search has no answer, so the purchase needs StartPurchase.IsConfirmedUnpaid.
+	FailureContradicted      // A current account lacks the payment, but its checkpoint precedes an outcome of this file.
 )

@@ -47,7 +47,8 @@ func (e GapClaimed) applyTo(m *Machine) {
 // dropLostSpends requires an account that reflects every resolved payment.
 // The file cannot tell where its own spends end, and another file can have spent coins since the restore, so it explains none.
 func (m *Machine) dropLostSpends(proof *AccountProofEnded) {
-	if c := &m.counters; proof.NextSequence < c.SpentCount && !proof.HasLaterPayments && !m.config.TrustsGateways {
+	if c := &m.counters; m.lacksSpends(proof) {
+		m.markLostSales(proof.NextSequence) // First, because only the higher SpentCount makes a file look for them after a crash.
 		m.lostSpentCount, c.ExplainedCount = max(m.lostSpentCount, c.SpentCount), 0
 		c.SpentCount, c.BaseCount, m.pipeline.state = proof.NextSequence, proof.NextSequence, pipelineClosed
 		for _, open := range m.unresolved {
@@ -57,6 +58,10 @@ func (m *Machine) dropLostSpends(proof *AccountProofEnded) {
 		}
 		m.fillGaps()
 	}
+}
+
+func (m *Machine) lacksSpends(proof *AccountProofEnded) bool {
+	return proof.NextSequence < m.counters.SpentCount && !proof.HasLaterPayments && !m.config.TrustsGateways
 }
 
 // hasSupersededSubmission reports whether a payment that dropLostSpends has superseded is still being submitted, so that fillers would make it final.

@@ -55,7 +55,9 @@ func (e StartPurchase) applyTo(m *Machine) {
 		m.setRecord(m.addEntry(e.Indexed), *e.Indexed)
 	}
 	if sale := m.sales[key]; sale != nil && (sale.State == StateRefused || sale.State == StateDeclined || isExpired(m.now, sale.Signed.ExpiresAt)) {
-		current.replaceable = sale
+		if current.replaceable = sale; sale.IsLost() {
+			m.reopenLostSale(sale)
+		}
 	}
 	m.pipeline.closeIfIdle()
 	m.startCall(e.Call, current)

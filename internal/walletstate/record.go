@@ -15,7 +15,7 @@ const (
 	StatePending State = iota + 1
 	StateFinal
 	StateRefused
-	StateDeclined  // A file of version 1 has released the coin, and the payment can still become final.
+	StateDeclined  // The payment reserves no coin, and can still become final: a file of version 1 has released it, or it is lost.
 	StateDiscarded // The payment cannot apply any more, and may have applied.
 	StateDuplicate // Another payment of the account has paid the request.
 )
@@ -70,6 +70,9 @@ func (r *Record) isUnresolved() bool { return r.State == StatePending || r.IsVoi
 
 // IsFromVersion1 reports whether the outcome is from a file of version 1, which does not tell whether it was verified.
 func (r *Record) IsFromVersion1() bool { return !r.IsVerified && r.Epoch == 0 && r.PaidAtMillis == 0 }
+
+// IsLost reports whether the payment was verified as paid in epochs that a restore of the network has discarded.
+func (r *Record) IsLost() bool { return r.State == StateDeclined && r.Epoch != 0 }
 
 func (r *Record) isBeingCancelled() bool { return r.IsCancelledByPayer || r.IsSuperseded }
 

@@ -23,11 +23,11 @@ var tracePath = flag.String("trace-output", "", "file to which TestWriteTraces w
 type traceObject = map[string]any
 
 var (
-	stateNames   = map[State]string{StatePending: "pending", StateFinal: "final", StateRefused: "refused", StateDiscarded: "discarded", StateDuplicate: "duplicate"}
+	stateNames   = map[State]string{StatePending: "pending", StateFinal: "final", StateRefused: "refused", StateDeclined: "lost", StateDiscarded: "discarded", StateDuplicate: "duplicate"}
 	taskNames    = []string{"submit", "cancel", "observe", "observeVoid", "readAccount", "proveAccount", "searchAmount"}
 	failureNames = []string{
 		"", "interrupted", "write", "signer", "requestExpired", "unfunded", "sequenceUnknown", "wrongNetwork", "earlierKept", "earlierUncancelled", "earlierUnknown",
-		"unconfirmed", "submissionUnconfirmed", "outcomeUnknown", "distantLastEpoch", "full", "notPending", "stillPayable", "amountUnconfirmed",
+		"unconfirmed", "submissionUnconfirmed", "outcomeUnknown", "distantLastEpoch", "full", "notPending", "stillPayable", "amountUnconfirmed", "contradicted",
 	}
 )
 
@@ -75,6 +75,8 @@ func convertEvent(event Event) traceObject {
 		return traceObject{"type": "resume", "call": e.Call}
 	case StartCancel:
 		return traceObject{"type": "cancel", "call": e.Call, "ids": e.IDs}
+	case StartComparison:
+		return traceObject{"type": "comparison", "call": e.Call, "record": convertRecord(e.Record)}
 	case PollCall:
 		return traceObject{"type": "poll", "call": e.Call, "isInterrupted": e.IsInterrupted}
 	case PaymentTaskEnded:
@@ -169,6 +171,7 @@ func TestWriteTraces(t *testing.T) {
 		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runRestoreWithSecondFile()
 		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runPendingPaymentAfterRestore()
 		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runRestoreOfOldBackup()
+		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runRepeatAfterRestore()
 		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runTrustedTime()
 		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runUnansweredSearch()
 		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runListWithSlowClock()

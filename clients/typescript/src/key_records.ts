@@ -4,6 +4,7 @@ import { computeHash, concatenateBytes, encodeHex, encodeText, encodeUint64 } fr
 import { type CertifiedCall, TRANSFER_EPOCH_SECONDS, TRANSFER_LIFETIME_SECONDS } from "./certified_call.js";
 import { runWithTimeout } from "./http.js";
 import { queryReceipt } from "./query.js";
+import { MAX_LIFETIME_EPOCHS } from "./ranged.js";
 import type { PaymentRequest } from "./request.js";
 import { DEFAULT_TIMEOUT_MILLIS, type Result } from "./submission.js";
 import { type PaymentRecord, getStatus } from "./wallet/record.js";
@@ -42,14 +43,16 @@ export async function computeKeyRecord(type: number, account: string, accountInd
 /**
  * Returns the request by which a repeated call pays payee once, and the state of its payment if there is one. sequence is the next one of payee.
  * It skips each earlier payment that is refused, or that has no outcome and cannot apply after checkpoint. So the caller must have seen the need in that checkpoint.
+ * A payment that a restore has lost counts as pending, unless the restored chain is far from its last epoch.
  */
-function findTransfer(wallet: Wallet, payee: string, amount: bigint, sequence: bigint, checkpoint: number): { request: PaymentRequest; state: PaymentRecord["state"] | undefined } {
+async function findTransfer(call: CertifiedCall, wallet: Wallet, payee: string, amount: bigint, sequence: bigint, checkpoint: number): Promise<{ request: PaymentRequest; state: PaymentRecord["state"] | undefined }> {
   for (let attempt = 0n; ; attempt++) {
     const reference = encodeHex(concatenateBytes(encodeText("voltra/k"), encodeUint64((attempt << 48n) | sequence)));
     const request = { payee, amount, minAmount: 1n, reference, expiresAt: Math.floor(Date.now() / 1000) + TRANSFER_LIFETIME_SECONDS };
-    const record = wallet.findRecord(request);
+    const record = await wallet.compareRecord(request, call.options);
+    if (record?.state === "lost" && record.signed.ranged!.lastEpoch > checkpoint + MAX_LIFETIME_EPOCHS) continue;
     const hasEnded = record && (record.state === "refused" || (getStatus(record) === "pending" && record.signed.ranged!.lastEpoch <= checkpoint));
-    if (!hasEnded) return { request, state: record?.state };
+    if (!hasEnded) return { request, state: record?.state === "lost" ? "pending" : record?.state };
   }
 }
 
@@ -78,7 +81,7 @@ export async function createKeyRecord(call: CertifiedCall, wallet: Wallet, type:
   const record = await computeKeyRecord(type, account, index, key);
   let existing = await call.readAccount(record, checkpoint!.number);
   // If the record exists, only the outcome of an earlier payment is missing.
-  const { request, state } = findTransfer(wallet, record, deposit, 0n, existing.isVerified ? 0 : checkpoint!.number);
+  const { request, state } = await findTransfer(call, wallet, record, deposit, 0n, existing.isVerified ? 0 : checkpoint!.number);
   if (!existing.isVerified) {
     const result = await sendTransfer(call, wallet, request);
     // The certificate of that checkpoint also ends the next epoch, which is the last one with the earlier records (R26).
@@ -103,7 +106,7 @@ export async function setRecoveryAccount(call: CertifiedCall, wallet: Wallet, ac
   const type = account === wallet.address ? KEY_RECORD_TYPES.firstRecovery : KEY_RECORD_TYPES.nextRecovery;
   const result = await createKeyRecord(call, wallet, type, account, recovery).catch((error) => (error instanceof KeyRecordedError ? error : Promise.reject(error)));
   if (funds.balance < deposit) {
-    await sendTransfer(call, wallet, findTransfer(wallet, recovery, deposit - funds.balance, funds.nextSequence, latestNumber).request).catch((cause) => {
+    await findTransfer(call, wallet, recovery, deposit - funds.balance, funds.nextSequence, latestNumber).then(({ request }) => sendTransfer(call, wallet, request)).catch((cause) => {
       if (!(result instanceof KeyRecordedError)) throw new RecoveryUnfundedError(`the recovery account is set, but it needs ${deposit} minor units to replace a key`, { cause });
     });
   }

@@ -1,7 +1,9 @@
 // Captures the fares of readers. client/depot.go and depot_losses.go do the same.
+import type { Account } from "../account.js";
 import { type CertifiedCall, RESERVE_PAYMENT_LIFETIME_SECONDS, runCertifiedCall } from "../certified_call.js";
-import { CheckpointReader } from "../checkpoint.js";
+import { CheckpointReader, isRecent } from "../checkpoint.js";
 import type { Fare } from "../fare_reader.js";
+import type { Header } from "../header.js";
 import { type Key, type Payment, type Sale, type SignedPayment, computePaymentId } from "../payment.js";
 import { queryReceipt } from "../query.js";
 import { DEFAULT_TIMEOUT_MILLIS } from "../submission.js";
@@ -12,7 +14,7 @@ import type { WalletStorage } from "../wallet/storage.js";
 import { readCaptureGrace } from "./account.js";
 import { type CaptureState, type Tap, classifyRefusal, mergeTaps } from "./fares.js";
 import { CaptureJournal, type JournalRecord, formatNumberKey, formatVoucherKey } from "./journal.js";
-import { computeRegisterAddress, getRegisterIndex, getVoucher, signCapture } from "./payments.js";
+import { computeRegisterAddress, getRegisterIndex, getVoucher, isCapturable, signCapture } from "./payments.js";
 
 /** Stays below the waiting payments that a gateway allows one client. */
 const MAX_CONCURRENT_CAPTURES = 128;
@@ -21,6 +23,8 @@ export const CAPTURE_TIMEOUT_MILLIS = 600_000;
 const EXPLANATION_TIMEOUT_MILLIS = 60_000;
 /** How far the device's clock can be ahead of the network. */
 const MAX_CLOCK_OFFSET_MILLIS = 3000;
+/** Exceeds the distance from a recent checkpoint to the last epoch of any capture that was signed on its chain. */
+const MAX_CAPTURE_EPOCH_DISTANCE = 32;
 
 export interface DepotOptions {
   /** The operator's key. */
@@ -66,6 +70,8 @@ class Depot {
   readonly #networkId: string;
   /** Follows the signing of all fares. */
   readonly #startMillis = Date.now();
+  readonly #registerReads = new Map<string, Promise<Account>>();
+  #latestHeader: Promise<Header | undefined> | undefined;
   #lastEpoch: { value: Promise<number>; expiryMillis: number } | undefined;
 
   constructor(private readonly call: CertifiedCall, private readonly key: Key, private readonly journal: CaptureJournal) {
@@ -102,8 +108,9 @@ class Depot {
   /** Signs a further capture only after the verified end of the previous one: its outcome, or the checkpoint of its last epoch. */
   async captureVoucher(item: Item): Promise<void> {
     const { voucher, tap, capture } = item;
-    if (this.journal.getFinalCapture(voucher)) return void (capture.status = "unattributed"); // attributeNumbers compares the vouchers.
+    if (await this.#isNumberCaptured(item)) return void (capture.status = "unattributed"); // attributeNumbers compares the vouchers.
     let record = this.journal.getRecord(voucher);
+    if (record && (record.status === "final" || (await this.#isBeyondLedger(record)))) record = undefined;
     for (let isResumed = record?.status === "pending"; ; isResumed = false) {
       this.call.signal.throwIfAborted();
       if (record && !isResumed && (await this.#explainRefusal(item, record))) return;
@@ -130,6 +137,25 @@ class Depot {
     }
   }
 
+  /**
+   * Compares a final capture of the journal with its register, because a restore of the network can have lost it.
+   * A false result needs no proof: the ledger refuses a second capture, and the number is never reported as "captured" again.
+   */
+  async #isNumberCaptured({ voucher, capture }: Item): Promise<boolean> {
+    if (this.journal.getFinalCapture(voucher)) return true;
+    if (!this.journal.getJournaledCapture(voucher)) return false;
+    const address = await computeRegisterAddress(capture.reserve, getRegisterIndex(voucher.number));
+    const options = { timeoutMillis: EXPLANATION_TIMEOUT_MILLIS, signal: this.call.signal };
+    if (!this.#registerReads.has(address)) this.#registerReads.set(address, runCertifiedCall(this.call.context, options, (call) => call.readAccount(address)));
+    return !isCapturable(voucher, (await this.#registerReads.get(address)!).nextSequence);
+  }
+
+  /** Reports whether record is from epochs that a restore has lost, and that the ledger is still far from. */
+  async #isBeyondLedger(record: JournalRecord): Promise<boolean> {
+    const header = await (this.#latestHeader ??= this.#createReader().getHeader().catch(() => undefined));
+    return header !== undefined && isRecent(header) && record.payment.ranged!.lastEpoch > header.checkpoint.number + MAX_CAPTURE_EPOCH_DISTANCE;
+  }
+
   /** Reports whether the first gateway that answers proves a capture that this journal has not sent yet. isRepeat cannot replace it, because a gateway can set that for a new payment. */
   async #isProvenFinal(signed: SignedPayment): Promise<boolean> {
     const isSought = ({ payer, amount, expiresAt, ranged }: Payment) =>
@@ -153,17 +179,20 @@ class Depot {
     for (const { voucher } of items.filter(({ capture }) => capture.loss !== "invalid")) {
       signedKeys.set(formatNumberKey(voucher), (signedKeys.get(formatNumberKey(voucher)) ?? new Set<string>()).add(formatVoucherKey(voucher)));
     }
-    for (const { voucher, capture } of items.filter(({ capture }) => capture.status === "unattributed")) {
-      const final = this.journal.getFinalCapture(voucher);
+    for (const { voucher, capture } of items) {
+      const journaled = this.journal.getJournaledCapture(voucher);
+      if (journaled && capture.loss === "unfunded") capture.isOwnerDishonest = false; // The reserve has funded it, so a restore has lost a deposit too.
+      if (capture.status !== "unattributed") continue;
+      const final = this.journal.getFinalCapture(voucher) ?? journaled;
       if (final && formatVoucherKey(getVoucher(final)) === formatVoucherKey(voucher)) await this.#setCaptured(capture, "captured_earlier", final);
       else if (final) Object.assign(capture, { status: "lost", loss: "number_used", isOwnerDishonest: true, detail: undefined });
       else if (signedKeys.get(formatNumberKey(voucher))!.size > 1) capture.isOwnerDishonest = true;
     }
   }
 
-  /** Reports a payment as "captured" once. Another journal can have sent it before, and this one for a voucher that differs only in its amount. */
+  /** Reports a fare as "captured" once, also if a restore has lost that capture. Another journal can have sent it before, and this one for a voucher that differs only in its amount. */
   async #recordFinalCapture({ voucher, capture }: Item, record: JournalRecord, isOwn: boolean): Promise<void> {
-    const [isFirst, written] = [isOwn && !this.journal.getFinalCapture(voucher), this.journal.appendRecord(record)];
+    const [isFirst, written] = [isOwn && !this.journal.getFinalCapture(voucher) && !this.journal.getJournaledCapture(voucher), this.journal.appendRecord(record)];
     capture.status = "unattributed"; // attributeNumbers compares the vouchers.
     await Promise.all([written, isFirst && this.#setCaptured(capture, "captured", record.payment)]);
   }

@@ -22,6 +22,8 @@ export const formatVoucherKey = (voucher: Voucher): string => `${formatNumberKey
 
 export class CaptureJournal {
   readonly #records = new Map<string, JournalRecord>();
+  /** The last final capture of each number in the storage as it was opened, and the first one since. */
+  readonly #journaledCaptures = new Map<string, SignedPayment>();
   readonly #finalCaptures = new Map<string, SignedPayment>();
   #unwrittenLines: string[] = [];
   #lastWrite: Promise<void> = Promise.resolve();
@@ -30,7 +32,9 @@ export class CaptureJournal {
     for (const line of lines.filter((text) => text.trim())) {
       const record = parseObject<JournalRecord>(line).value;
       if (!record.payment) throw new RangeError('a line lacks the field "payment", so the storage is no journal of captures');
-      this.#indexRecord({ ...record, payment: parsePayment(JSON.stringify(record.payment)) });
+      const payment = parsePayment(JSON.stringify(record.payment));
+      this.#records.set(formatVoucherKey(getVoucher(payment)), { ...record, payment });
+      if (record.status === "final") this.#journaledCaptures.set(formatNumberKey(getVoucher(payment)), payment);
     }
   }
 
@@ -38,7 +42,12 @@ export class CaptureJournal {
     return this.#records.get(formatVoucherKey(voucher));
   }
 
-  /** Returns the final capture of the voucher's number, which can be that of another voucher. */
+  /** Returns an earlier call's final capture of the voucher's number. A restore of the network can have lost it. */
+  getJournaledCapture(voucher: Voucher): SignedPayment | undefined {
+    return this.#journaledCaptures.get(formatNumberKey(voucher));
+  }
+
+  /** Returns this call's final capture of the voucher's number, which can be that of another voucher. */
   getFinalCapture(voucher: Voucher): SignedPayment | undefined {
     return this.#finalCaptures.get(formatNumberKey(voucher));
   }

@@ -6,6 +6,7 @@ import { type PendingLock, type ReserveState, hasPassed, listUncaptured, replace
 
 /** How long the first lock of a storage excludes others. It bounds the wait after a contested claim. */
 const CLAIM_LIFETIME_SECONDS = 120;
+const MAX_EARLIER_DEADLINE_COUNT = 32;
 const CLOCK_TOLERANCE_SECONDS = 13;
 
 /**
@@ -52,7 +53,9 @@ export function endLock(state: ReserveState, status: "paid" | "refused" | undefi
   // After a lower balance, one of the payments is no lock, such as a late release.
   const isUncontested = account.nextSequence <= BigInt(lock.max_sequence) + (account.balance < BigInt(lock.balance) ? 1n : 0n);
   const isOwn = lock.claim ? status === "paid" && isUncontested : status === "paid" || isUncontested;
-  if (isOwn || getCutoffSeconds(account) < state.deadline) state.deadline = Math.max(state.deadline, lock.deadline);
+  if (lock.deadline <= state.deadline || !(isOwn || getCutoffSeconds(account) < state.deadline)) return;
+  if (state.deadline > 0) state.earlier_deadlines = [...(state.earlier_deadlines ?? []), state.deadline].slice(-MAX_EARLIER_DEADLINE_COUNT);
+  state.deadline = lock.deadline;
 }
 
 /** Marks the vouchers that cannot be captured any more. Only one whose number the ledger shows explains a payment of the reserve. */
@@ -81,6 +84,7 @@ export function applyEvidence(state: ReserveState, evidence: ReserveEvidence, no
   state.vouchers = state.vouchers.filter(({ expires_at }) => !hasPassed(state, expires_at));
   if (state.lock || !(hasForeignLock(state, evidence, nowSeconds) || hasForeignCapture(state, evidence))) return false;
   state.deadline = 0;
+  delete state.earlier_deadlines;
   replaceEndorsement(state, undefined);
   return true;
 }

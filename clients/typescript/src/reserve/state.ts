@@ -20,6 +20,8 @@ export interface ReserveState {
   /** That of the latest lock of this storage, which signs only vouchers that expire by then. It is 0 while another one can sign. */
   deadline: number;
   endorsement?: string;
+  /** Those of the previous locks of this storage, to one of which a restore of the network can return. */
+  earlier_deadlines?: number[];
   /** Those of vouchers with other expiries. */
   earlier_endorsements?: string[];
   /** deposit and lock are recorded before they are sent, and until checkpoint reflects their outcomes. deposit is a whole request, so the ledger settles it once, and a proof of its target_balance replaces its outcome. */

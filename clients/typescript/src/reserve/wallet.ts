@@ -13,6 +13,7 @@ import type { Wallet } from "../wallet/wallet.js";
 import { ReserveError } from "./account.js";
 import { formatObject } from "./checksum.js";
 import { ReserveOpening, type ReserveStore } from "./opening.js";
+import { dropLostHistory } from "./restore.js";
 import { type ReserveState, computeAvailable, createState, findEndorsement, parseState, replaceEndorsement, takeNumber } from "./state.js";
 
 export interface ReserveOptions {
@@ -67,6 +68,7 @@ export class ReserveWallet {
     const store: ReserveStore = { key: this.options.key, reserve: this.reserve, address: this.address, getState: () => this.state, editState: (edit) => this.#editState(edit) };
     return runCertifiedCall(this.context, options, async (call) => {
       const opening = new ReserveOpening(call, store, wallet, amount, deadline);
+      await dropLostHistory(call, store);
       for (let ended: object | undefined = {}; ended; ended = await opening.runStep(ended)) {
         if (!Number.isInteger(deadline) || deadline <= Date.now() / 1000 || deadline > MAX_DEADLINE) throw new RangeError(`deadline is ${deadline}, expected Unix seconds from now to ${MAX_DEADLINE}`);
       }

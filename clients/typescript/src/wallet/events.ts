@@ -63,7 +63,8 @@ export interface AmountSearch {
   isAnswered: boolean;
 }
 
-export type StartCall = StartPurchase | { type: "resume" | "idleWait"; call: number } | { type: "cancel"; call: number; ids: string[] } | { type: "discard"; call: number; id: string };
+export type StartCall = StartPurchase | { type: "resume" | "idleWait"; call: number } | { type: "cancel"; call: number; ids: string[] } | { type: "discard"; call: number; id: string }
+  | { type: "comparison"; call: number; record: PaymentRecord };
 
 export type WalletEvent =
   | StartCall
@@ -106,7 +107,7 @@ export type Task = PaymentTask | ProofTask | { kind: "readAccount"; timeoutMilli
 
 export type Failure =
   | "interrupted" | "write" | "signer" | "requestExpired" | "unfunded" | "sequenceUnknown" | "wrongNetwork" | "earlierKept" | "earlierUncancelled" | "earlierUnknown"
-  | "unconfirmed" | "submissionUnconfirmed" | "outcomeUnknown" | "distantLastEpoch" | "full" | "notPending" | "stillPayable" | "amountUnconfirmed";
+  | "unconfirmed" | "submissionUnconfirmed" | "outcomeUnknown" | "distantLastEpoch" | "full" | "notPending" | "stillPayable" | "amountUnconfirmed" | "contradicted";
 
 /** Unless it is done, the host polls the call once its tasks have ended, or if it has none, after the end of any task or at waitUntilMillis. */
 export interface Reply {

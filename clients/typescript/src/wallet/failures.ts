@@ -26,6 +26,7 @@ export function describeFailure(failure: Failure, { record, uncancelled, payment
     case "submissionUnconfirmed":
       return new WalletDeclinedError("submission_unconfirmed", `${uncancelled!.length} earlier payments for shops have no verified outcome, and a new payment would not cancel them`);
     case "outcomeUnknown": return new OutcomeUnknownError(record!.paymentId, "it has expired or is being cancelled, and its refusal is not verified yet");
+    case "contradicted": return new OutcomeUnknownError(record!.paymentId, "it was final, but the certified account lacks it, as after a restore of the network; repeat the call in a minute");
     case "distantLastEpoch": return record ? new OutcomeUnknownError(record.paymentId, distantText) : new WalletDeclinedError("last_epoch_too_far", distantText);
     case "full": return new WalletDeclinedError("wallet_full", `${MAX_PENDING_COUNT} payments are pending`);
     case "notPending": return new RangeError(`payment ${paymentId} is not pending in this wallet`);

@@ -1,5 +1,6 @@
 // Dispatches the events of a wallet. It does no I/O other than signing, and reads no clock.
 import { type Actions, type Reply, type WalletEvent, failCall } from "./events.js";
+import { createComparison } from "./comparison.js";
 import { Purchase } from "./purchase.js";
 import { isExpired } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, type Entry, WalletState } from "./state.js";
@@ -43,6 +44,7 @@ export class Machine extends WalletState {
         proveClosed(this, pending, CERTIFICATION_TIMEOUT_MILLIS);
         return this.#startCall(event.call, (isInterrupted) => this.#advanceDiscard(pending, isInterrupted));
       }
+      case "comparison": return this.#startCall(event.call, createComparison(this, event.record));
       case "idleWait": return this.#startIdleWait(event.call);
       case "poll": return this.#pollCall(event.call, event.isInterrupted);
       case "paymentTaskEnded": return applyTaskEnd(this, event);

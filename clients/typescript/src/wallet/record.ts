@@ -6,8 +6,8 @@ export type Status = "pending" | "final" | "refused" | "duplicate";
 
 /** A record is immutable. An absent flag is false. */
 export interface PaymentRecord {
-  /** A discarded payment cannot apply any more, and may have applied. */
-  readonly state: Status | "discarded";
+  /** A discarded payment cannot apply any more, and may have applied. A lost one was paid in epochs that a restore of the network has discarded. */
+  readonly state: Status | "discarded" | "lost";
   readonly signed: SignedPayment;
   readonly paymentId: string;
   /** The key by which a later payment replaces a ranged one, or empty. */
@@ -63,7 +63,7 @@ export interface Content {
 
 export const isUnresolved = (record: PaymentRecord) => record.state === "pending" || record.isVoidUnknown === true;
 export const isBeingCancelled = (record: PaymentRecord) => Boolean(record.isCancelledByPayer || record.isSuperseded);
-export const getStatus = (record: PaymentRecord): Status => (record.state === "discarded" ? "pending" : record.state);
+export const getStatus = (record: PaymentRecord): Status => (record.state === "discarded" || record.state === "lost" ? "pending" : record.state);
 export const isExpired = (nowMillis: number, expiresAt: number) => expiresAt !== 0 && expiresAt <= Math.floor(nowMillis / 1000);
 
 /** Identifies a request within one wallet, whatever its expiry is. It is empty for an exact request without a reference. */
@@ -92,3 +92,5 @@ export function withdrawTrust(counters: Counters): Counters {
     provenCheckpoint: counters.provenCheckpoint - counters.trustedCheckpointCount, trustedSpendCount: 0, trustedCheckpointCount: 0,
   };
 }
+
+export const isVerifiedPaid = ({ state, isVerified }: PaymentRecord) => isVerified === true && (state === "final" || state === "duplicate");

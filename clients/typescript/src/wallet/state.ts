@@ -1,7 +1,7 @@
 // The payments and counters of an open wallet, and what follows from them. internal/walletstate/coins.go states the invariants.
 import { type Key, type Payment, computePaymentId, computeRequestKey } from "../payment.js";
 import { MAX_LIFETIME_EPOCHS } from "../ranged.js";
-import { type AccountRead, type Actions, type AmountSearch, NO_READ, type PaymentTaskKind, type Reply } from "./events.js";
+import { type AccountProof, type AccountRead, type Actions, type AmountSearch, NO_READ, type PaymentTaskKind, type Reply } from "./events.js";
 import { type Content, type Counters, INITIAL_COUNTERS, type PaymentRecord, UNDATED_MILLIS, getRecordKey, isBeingCancelled, isUnresolved, withdrawTrust } from "./record.js";
 
 export interface WalletConfig {
@@ -57,7 +57,10 @@ export class WalletState {
   readonly tasks = new Map<number, { entry: Entry; kind: PaymentTaskKind; call: number }>();
   /** The receivers of the results of the running searches, by task. */
   readonly searches = new Map<number, (search: AmountSearch) => void>();
-  readonly account = { isReading: false, isProving: false, latestRead: NO_READ as AccountRead, readDueMillis: 0, currentProofCount: 0 };
+  readonly account = {
+    isReading: false, isProving: false, latestRead: NO_READ as AccountRead, readDueMillis: 0, currentProofCount: 0,
+    currentProof: undefined as AccountProof | undefined, comparisonDueMillis: 0,
+  };
   /** internal/walletstate/pipeline.go says when an exact payment may follow an unresolved one. */
   readonly pipeline = { state: "closed" as "closed" | "ready" | "fencing" | "open", fence: undefined as Entry | undefined, inFlight: new Set<Entry>(), waitingCalls: new Set<number>(), fenceCount: 0, unfundedFenceNumber: 0 };
   /** The lower bound before a restore of the network has lowered it. */

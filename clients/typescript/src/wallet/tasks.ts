@@ -1,7 +1,7 @@
 // Starts the wallet's tasks, and applies their results.
 import { ZERO_REFERENCE } from "../payment.js";
 import type { AccountProof, AccountRead, PaymentTask, PaymentTaskEnded, PaymentTaskKind, ProofTask } from "./events.js";
-import { UNDATED_MILLIS, getRecordKey, getRecordRequest, getStatus, isBeingCancelled, isExpired, isSearchable, isUnresolved } from "./record.js";
+import { UNDATED_MILLIS, getRecordKey, getRecordRequest, getStatus, isBeingCancelled, isExpired, isSearchable, isUnresolved, isVerifiedPaid } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, DEFAULT_LIFETIME_MILLIS, type Entry, MAX_EPOCH_LAG, QUERY_TIMEOUT_MILLIS, type WalletState } from "./state.js";
 
 /** The time that a shop has to submit a payment before a purchase cancels or replaces it. */
@@ -116,8 +116,17 @@ export function applyAccountRead(m: WalletState, read: AccountRead): void {
   if (read.isConnected && !read.isUnfunded && !read.isWrongNetwork) m.account.readDueMillis = m.nowMillis + DEFAULT_LIFETIME_MILLIS;
 }
 
-export async function applyAccountProof(m: WalletState, { nextSequence, checkpoint, isCurrent, timeMillis, hasLaterPayments }: AccountProof): Promise<void> {
-  const { counters } = m;
+/** Marks the payments that an account with nextSequence lacks. A ranged one does not show its coin, so it counts if it is as recent as a lost payment or as highestEpoch. */
+function markLostSales(m: WalletState, nextSequence: number): void {
+  const paidSales = [...m.sales.values()].filter(({ record }) => isVerifiedPaid(record));
+  const hasUnspentCoin = (sale: Entry) => sale.record.state === "final" && sale.minSequence >= nextSequence;
+  const firstEpoch = paidSales.filter(hasUnspentCoin).reduce((epoch, { record }) => Math.min(epoch, record.epoch ?? 0), m.counters.highestEpoch);
+  const lostSales = paidSales.filter((sale) => hasUnspentCoin(sale) || (sale.isRanged && (sale.record.epoch ?? 0) >= firstEpoch));
+  for (const sale of lostSales.sort((a, b) => (a.record.signed.signature < b.record.signed.signature ? -1 : 1))) m.storeRecord(sale, { state: "lost", isVerified: false });
+}
+
+export async function applyAccountProof(m: WalletState, proof: AccountProof): Promise<void> {
+  const [{ counters }, { nextSequence, checkpoint, isCurrent, timeMillis, hasLaterPayments }] = [m, proof];
   m.account.isProving = false;
   if (isCurrent && !m.config.trustsGateways) { // Later epochs are lost in a restore, or overstated.
     if (counters.provenCheckpoint > checkpoint + MAX_EPOCH_LAG) counters.provenCheckpoint = counters.highestEpoch = checkpoint;
@@ -125,7 +134,7 @@ export async function applyAccountProof(m: WalletState, { nextSequence, checkpoi
   }
   m.raiseSpentCount(nextSequence);
   counters.provenCheckpoint = Math.max(counters.provenCheckpoint, checkpoint);
-  if (isCurrent) m.account.currentProofCount++;
+  if (isCurrent) [m.account.currentProof, m.account.currentProofCount] = [proof, m.account.currentProofCount + 1];
   for (const open of isCurrent ? m.unresolved.filter((open) => !open.record.isPremature && open.isPrematureAt(checkpoint)) : []) {
     m.storeFlag(open, "isPremature", true);
     await fillGaps(m);
@@ -137,6 +146,7 @@ export async function applyAccountProof(m: WalletState, { nextSequence, checkpoi
   }
   if (checkpoint > 0 && checkpoint >= Math.max(counters.highestEpoch, counters.provenCheckpoint)) {
     if (nextSequence < counters.spentCount && !hasLaterPayments && !m.config.trustsGateways) { // A restore of the network has lost spends.
+      markLostSales(m, nextSequence);
       [m.lostSpentCount, counters.explainedCount] = [Math.max(m.lostSpentCount, counters.spentCount), 0]; // Another wallet can have spent coins since.
       [counters.spentCount, counters.baseCount, m.pipeline.state] = [nextSequence, nextSequence, "closed"];
       for (const open of nextSequence > 0 ? m.listPending() : []) { // One of the unexplained coins can have paid its request.

@@ -13,7 +13,7 @@ import type { Reply, StartCall, StartPurchase } from "./events.js";
 import { describeFailure } from "./failures.js";
 import { WalletHost } from "./host.js";
 import { Machine } from "./machine.js";
-import { type PaymentRecord, getStatus, getSaleKey } from "./record.js";
+import { type PaymentRecord, getStatus, getSaleKey, isVerifiedPaid } from "./record.js";
 import { type Settlement, WalletRequests } from "./requests.js";
 import { type WalletStorage, formatHeader, parseLines } from "./storage.js";
 
@@ -134,6 +134,13 @@ export class Wallet {
     return this.host.machine.sales.get(getSaleKey(request))?.record;
   }
 
+  /** @internal Is findRecord, but first compares a paid record with the ledger. */
+  async compareRecord(request: PaymentRequest, options: WaitOptions): Promise<PaymentRecord | undefined> {
+    const record = this.findRecord(request);
+    if (record && isVerifiedPaid(record)) await this.#runCall((call) => ({ type: "comparison", call, record }), options);
+    return this.findRecord(request);
+  }
+
   /** Waits a few seconds at most for the outcomes of earlier payments that purchases obtain in the background. */
   async waitUntilIdle(options: WaitOptions = {}): Promise<void> {
     await this.#runCall((call) => ({ type: "idleWait", call }), options);
@@ -156,6 +163,7 @@ export class Wallet {
   async #runPurchase(request: PaymentRequest, isHandOver: boolean, options: WaitOptions) {
     const fenceReference = encodeHex(crypto.getRandomValues(new Uint8Array(16)));
     let purchase: Omit<StartPurchase, "call" | "nonce"> = { type: "purchase", request: normalizeRequest(request), fenceReference, isHandOver, isConfirmedUnpaid: false, confirmedSubmitted: [] };
+    await this.compareRecord(purchase.request, options);
     return this.#runCall((call) => ({ ...purchase, call, nonce: crypto.getRandomValues(new Uint16Array(1))[0]! }), options, async ({ failure, uncancelled = [] }) => {
       if ((failure === "unconfirmed" || failure === "amountUnconfirmed") && (await this.options.confirmUnpaid?.(request)) === true) purchase = { ...purchase, isConfirmedUnpaid: true };
       else if (failure === "submissionUnconfirmed" && (await this.options.confirmSubmitted?.(uncancelled.map(({ signed }) => signed))) === true) {

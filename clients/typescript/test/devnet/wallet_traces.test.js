@@ -47,7 +47,7 @@ test("the wallet takes the steps of the Go wallet", async (context) => {
       machines[device] = new Machine({ ...config, key: (await importKey(keyByte)).withAccount(address) }, { counters, records: await Promise.all(records.map(convertRecord)) });
       continue;
     }
-    const actual = await machines[device].applyEvent(nowMillis, convertEvent(event));
+    const actual = await machines[device].applyEvent(nowMillis, { ...convertEvent(event), record: event.record && (await convertRecord(event.record)) });
     assert.deepEqual({ step: ++stepCount, event, ...normalizeValue(actual) }, { step: stepCount, event, ...normalizeValue(actions) });
     failures.add(actions.reply.failure);
   }

@@ -3,6 +3,7 @@ import { computeHash, concatenateBytes, encodeHex, encodeText, encodeUint64 } fr
 import { TRANSFER_EPOCH_SECONDS, TRANSFER_LIFETIME_SECONDS } from "./certified_call.js";
 import { runWithTimeout } from "./http.js";
 import { queryReceipt } from "./query.js";
+import { MAX_LIFETIME_EPOCHS } from "./ranged.js";
 import { DEFAULT_TIMEOUT_MILLIS } from "./submission.js";
 import { getStatus } from "./wallet/record.js";
 export const KEY_RECORD_TYPES = { firstRecovery: 1, nextRecovery: 2, signer: 3 };
@@ -25,14 +26,16 @@ export async function computeKeyRecord(type, account, accountIndex, key) {
     const hash = await computeHash(encodeText("voltra/key-record/1"), decodeAddress(account), decodeAddress(key));
     return encodeAddress(concatenateBytes(encodeText("voltra/"), [type], encodeUint64(BigInt(accountIndex)).subarray(4), hash.subarray(0, 20)));
 }
-function findTransfer(wallet, payee, amount, sequence, checkpoint) {
+async function findTransfer(call, wallet, payee, amount, sequence, checkpoint) {
     for (let attempt = 0n;; attempt++) {
         const reference = encodeHex(concatenateBytes(encodeText("voltra/k"), encodeUint64((attempt << 48n) | sequence)));
         const request = { payee, amount, minAmount: 1n, reference, expiresAt: Math.floor(Date.now() / 1000) + TRANSFER_LIFETIME_SECONDS };
-        const record = wallet.findRecord(request);
+        const record = await wallet.compareRecord(request, call.options);
+        if (record?.state === "lost" && record.signed.ranged.lastEpoch > checkpoint + MAX_LIFETIME_EPOCHS)
+            continue;
         const hasEnded = record && (record.state === "refused" || (getStatus(record) === "pending" && record.signed.ranged.lastEpoch <= checkpoint));
         if (!hasEnded)
-            return { request, state: record?.state };
+            return { request, state: record?.state === "lost" ? "pending" : record?.state };
     }
 }
 async function sendTransfer(call, wallet, request, timeoutMillis = Infinity) {
@@ -56,7 +59,7 @@ export async function createKeyRecord(call, wallet, type, account, key) {
         throw new RangeError(`no gateway proves an account for ${account}; it needs a first deposit`);
     const record = await computeKeyRecord(type, account, index, key);
     let existing = await call.readAccount(record, checkpoint.number);
-    const { request, state } = findTransfer(wallet, record, deposit, 0n, existing.isVerified ? 0 : checkpoint.number);
+    const { request, state } = await findTransfer(call, wallet, record, deposit, 0n, existing.isVerified ? 0 : checkpoint.number);
     if (!existing.isVerified) {
         const result = await sendTransfer(call, wallet, request);
         existing = await call.readExistingAccount(record, result.epoch).catch((cause) => {
@@ -81,7 +84,7 @@ export async function setRecoveryAccount(call, wallet, account, recovery) {
     const type = account === wallet.address ? KEY_RECORD_TYPES.firstRecovery : KEY_RECORD_TYPES.nextRecovery;
     const result = await createKeyRecord(call, wallet, type, account, recovery).catch((error) => (error instanceof KeyRecordedError ? error : Promise.reject(error)));
     if (funds.balance < deposit) {
-        await sendTransfer(call, wallet, findTransfer(wallet, recovery, deposit - funds.balance, funds.nextSequence, latestNumber).request).catch((cause) => {
+        await findTransfer(call, wallet, recovery, deposit - funds.balance, funds.nextSequence, latestNumber).then(({ request }) => sendTransfer(call, wallet, request)).catch((cause) => {
             if (!(result instanceof KeyRecordedError))
                 throw new RecoveryUnfundedError(`the recovery account is set, but it needs ${deposit} minor units to replace a key`, { cause });
         });

@@ -1,5 +1,5 @@
 import { RESERVE_PAYMENT_LIFETIME_SECONDS, runCertifiedCall } from "../certified_call.js";
-import { CheckpointReader } from "../checkpoint.js";
+import { CheckpointReader, isRecent } from "../checkpoint.js";
 import { computePaymentId } from "../payment.js";
 import { queryReceipt } from "../query.js";
 import { DEFAULT_TIMEOUT_MILLIS } from "../submission.js";
@@ -9,11 +9,12 @@ import { MAX_SALE_PAYMENTS, SaleReader, findProvenPayment } from "../wait_reques
 import { readCaptureGrace } from "./account.js";
 import { classifyRefusal, mergeTaps } from "./fares.js";
 import { CaptureJournal, formatNumberKey, formatVoucherKey } from "./journal.js";
-import { computeRegisterAddress, getRegisterIndex, getVoucher, signCapture } from "./payments.js";
+import { computeRegisterAddress, getRegisterIndex, getVoucher, isCapturable, signCapture } from "./payments.js";
 const MAX_CONCURRENT_CAPTURES = 128;
 export const CAPTURE_TIMEOUT_MILLIS = 600_000;
 const EXPLANATION_TIMEOUT_MILLIS = 60_000;
 const MAX_CLOCK_OFFSET_MILLIS = 3000;
+const MAX_CAPTURE_EPOCH_DISTANCE = 32;
 export async function captureFares(call, options, fares) {
     const depot = new Depot(call, options.key, new CaptureJournal(options.journal, await options.journal.readLines()));
     const items = await depot.mergeFares(fares, options.capturesOpenHolds === true);
@@ -33,6 +34,8 @@ class Depot {
     journal;
     #networkId;
     #startMillis = Date.now();
+    #registerReads = new Map();
+    #latestHeader;
     #lastEpoch;
     constructor(call, key, journal) {
         this.call = call;
@@ -72,9 +75,11 @@ class Depot {
     }
     async captureVoucher(item) {
         const { voucher, tap, capture } = item;
-        if (this.journal.getFinalCapture(voucher))
+        if (await this.#isNumberCaptured(item))
             return void (capture.status = "unattributed");
         let record = this.journal.getRecord(voucher);
+        if (record && (record.status === "final" || (await this.#isBeyondLedger(record))))
+            record = undefined;
         for (let isResumed = record?.status === "pending";; isResumed = false) {
             this.call.signal.throwIfAborted();
             if (record && !isResumed && (await this.#explainRefusal(item, record)))
@@ -101,6 +106,21 @@ class Depot {
             await this.journal.appendRecord(record);
         }
     }
+    async #isNumberCaptured({ voucher, capture }) {
+        if (this.journal.getFinalCapture(voucher))
+            return true;
+        if (!this.journal.getJournaledCapture(voucher))
+            return false;
+        const address = await computeRegisterAddress(capture.reserve, getRegisterIndex(voucher.number));
+        const options = { timeoutMillis: EXPLANATION_TIMEOUT_MILLIS, signal: this.call.signal };
+        if (!this.#registerReads.has(address))
+            this.#registerReads.set(address, runCertifiedCall(this.call.context, options, (call) => call.readAccount(address)));
+        return !isCapturable(voucher, (await this.#registerReads.get(address)).nextSequence);
+    }
+    async #isBeyondLedger(record) {
+        const header = await (this.#latestHeader ??= this.#createReader().getHeader().catch(() => undefined));
+        return header !== undefined && isRecent(header) && record.payment.ranged.lastEpoch > header.checkpoint.number + MAX_CAPTURE_EPOCH_DISTANCE;
+    }
     async #isProvenFinal(signed) {
         const isSought = ({ payer, amount, expiresAt, ranged }) => payer === signed.payer && amount === signed.amount && expiresAt === signed.expiresAt && ranged?.nonce === signed.ranged.nonce && ranged.lastEpoch === signed.ranged.lastEpoch;
         const sale = { payee: signed.payee, amount: signed.amount, reference: signed.reference };
@@ -121,8 +141,13 @@ class Depot {
         for (const { voucher } of items.filter(({ capture }) => capture.loss !== "invalid")) {
             signedKeys.set(formatNumberKey(voucher), (signedKeys.get(formatNumberKey(voucher)) ?? new Set()).add(formatVoucherKey(voucher)));
         }
-        for (const { voucher, capture } of items.filter(({ capture }) => capture.status === "unattributed")) {
-            const final = this.journal.getFinalCapture(voucher);
+        for (const { voucher, capture } of items) {
+            const journaled = this.journal.getJournaledCapture(voucher);
+            if (journaled && capture.loss === "unfunded")
+                capture.isOwnerDishonest = false;
+            if (capture.status !== "unattributed")
+                continue;
+            const final = this.journal.getFinalCapture(voucher) ?? journaled;
             if (final && formatVoucherKey(getVoucher(final)) === formatVoucherKey(voucher))
                 await this.#setCaptured(capture, "captured_earlier", final);
             else if (final)
@@ -132,7 +157,7 @@ class Depot {
         }
     }
     async #recordFinalCapture({ voucher, capture }, record, isOwn) {
-        const [isFirst, written] = [isOwn && !this.journal.getFinalCapture(voucher), this.journal.appendRecord(record)];
+        const [isFirst, written] = [isOwn && !this.journal.getFinalCapture(voucher) && !this.journal.getJournaledCapture(voucher), this.journal.appendRecord(record)];
         capture.status = "unattributed";
         await Promise.all([written, isFirst && this.#setCaptured(capture, "captured", record.payment)]);
     }

@@ -6,6 +6,7 @@ export const formatVoucherKey = (voucher) => `${formatNumberKey(voucher)} ${vouc
 export class CaptureJournal {
     storage;
     #records = new Map();
+    #journaledCaptures = new Map();
     #finalCaptures = new Map();
     #unwrittenLines = [];
     #lastWrite = Promise.resolve();
@@ -15,11 +16,17 @@ export class CaptureJournal {
             const record = parseObject(line).value;
             if (!record.payment)
                 throw new RangeError('a line lacks the field "payment", so the storage is no journal of captures');
-            this.#indexRecord({ ...record, payment: parsePayment(JSON.stringify(record.payment)) });
+            const payment = parsePayment(JSON.stringify(record.payment));
+            this.#records.set(formatVoucherKey(getVoucher(payment)), { ...record, payment });
+            if (record.status === "final")
+                this.#journaledCaptures.set(formatNumberKey(getVoucher(payment)), payment);
         }
     }
     getRecord(voucher) {
         return this.#records.get(formatVoucherKey(voucher));
+    }
+    getJournaledCapture(voucher) {
+        return this.#journaledCaptures.get(formatNumberKey(voucher));
     }
     getFinalCapture(voucher) {
         return this.#finalCaptures.get(formatNumberKey(voucher));

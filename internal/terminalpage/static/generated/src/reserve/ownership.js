@@ -2,6 +2,7 @@ import { createReference } from "../payment.js";
 import { CHECKPOINT_TIME_MARGIN_SECONDS, VOUCHERS_PER_REGISTER, VOUCHER_REGISTER_COUNT, getCaptureTime, getRegisterExpiry, getRegisterIndex, isCapturable } from "./payments.js";
 import { hasPassed, listUncaptured, replaceEndorsement } from "./state.js";
 const CLAIM_LIFETIME_SECONDS = 120;
+const MAX_EARLIER_DEADLINE_COUNT = 32;
 const CLOCK_TOLERANCE_SECONDS = 13;
 export const getCutoffSeconds = ({ checkpoint }) => Math.floor((checkpoint?.cutoffMillis ?? 0) / 1000);
 export function listRegisters(state, includesUnused) {
@@ -28,8 +29,11 @@ export function endLock(state, status, { registers, account, deadline }) {
         return;
     const isUncontested = account.nextSequence <= BigInt(lock.max_sequence) + (account.balance < BigInt(lock.balance) ? 1n : 0n);
     const isOwn = lock.claim ? status === "paid" && isUncontested : status === "paid" || isUncontested;
-    if (isOwn || getCutoffSeconds(account) < state.deadline)
-        state.deadline = Math.max(state.deadline, lock.deadline);
+    if (lock.deadline <= state.deadline || !(isOwn || getCutoffSeconds(account) < state.deadline))
+        return;
+    if (state.deadline > 0)
+        state.earlier_deadlines = [...(state.earlier_deadlines ?? []), state.deadline].slice(-MAX_EARLIER_DEADLINE_COUNT);
+    state.deadline = lock.deadline;
 }
 function recordCaptures(state, registers) {
     const { lock } = state;
@@ -59,6 +63,7 @@ export function applyEvidence(state, evidence, nowSeconds) {
     if (state.lock || !(hasForeignLock(state, evidence, nowSeconds) || hasForeignCapture(state, evidence)))
         return false;
     state.deadline = 0;
+    delete state.earlier_deadlines;
     replaceEndorsement(state, undefined);
     return true;
 }

@@ -8,6 +8,7 @@ import { MAX_DEADLINE, computeReserveAddress, hasValidEndorsement, parseEndorsem
 import { ReserveError } from "./account.js";
 import { formatObject } from "./checksum.js";
 import { ReserveOpening } from "./opening.js";
+import { dropLostHistory } from "./restore.js";
 import { computeAvailable, createState, findEndorsement, parseState, replaceEndorsement, takeNumber } from "./state.js";
 export class ReserveWallet {
     context;
@@ -43,6 +44,7 @@ export class ReserveWallet {
         const store = { key: this.options.key, reserve: this.reserve, address: this.address, getState: () => this.state, editState: (edit) => this.#editState(edit) };
         return runCertifiedCall(this.context, options, async (call) => {
             const opening = new ReserveOpening(call, store, wallet, amount, deadline);
+            await dropLostHistory(call, store);
             for (let ended = {}; ended; ended = await opening.runStep(ended)) {
                 if (!Number.isInteger(deadline) || deadline <= Date.now() / 1000 || deadline > MAX_DEADLINE)
                     throw new RangeError(`deadline is ${deadline}, expected Unix seconds from now to ${MAX_DEADLINE}`);

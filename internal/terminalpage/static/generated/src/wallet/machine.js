@@ -1,4 +1,5 @@
 import { failCall } from "./events.js";
+import { createComparison } from "./comparison.js";
 import { Purchase } from "./purchase.js";
 import { isExpired } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, WalletState } from "./state.js";
@@ -39,6 +40,7 @@ export class Machine extends WalletState {
                 proveClosed(this, pending, CERTIFICATION_TIMEOUT_MILLIS);
                 return this.#startCall(event.call, (isInterrupted) => this.#advanceDiscard(pending, isInterrupted));
             }
+            case "comparison": return this.#startCall(event.call, createComparison(this, event.record));
             case "idleWait": return this.#startIdleWait(event.call);
             case "poll": return this.#pollCall(event.call, event.isInterrupted);
             case "paymentTaskEnded": return applyTaskEnd(this, event);

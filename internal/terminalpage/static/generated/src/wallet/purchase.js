@@ -24,6 +24,10 @@ export class Purchase {
         const [sale, { pipeline }] = [m.sales.get(this.#preparation.saleKey), m];
         if (sale && (sale.record.state === "refused" || isExpired(m.nowMillis, sale.expiresAt)))
             this.#replaceable = sale;
+        if (sale?.record.state === "lost") {
+            this.#replaceable = sale;
+            m.storeRecord(sale, { state: "pending", isSuperseded: true, epoch: 0, paidAtMillis: 0 });
+        }
         if (pipeline.inFlight.size + pipeline.waitingCalls.size === 0)
             pipeline.state = "closed";
     }

@@ -13,7 +13,7 @@ export const INITIAL_COUNTERS = {
 };
 export const isUnresolved = (record) => record.state === "pending" || record.isVoidUnknown === true;
 export const isBeingCancelled = (record) => Boolean(record.isCancelledByPayer || record.isSuperseded);
-export const getStatus = (record) => (record.state === "discarded" ? "pending" : record.state);
+export const getStatus = (record) => (record.state === "discarded" || record.state === "lost" ? "pending" : record.state);
 export const isExpired = (nowMillis, expiresAt) => expiresAt !== 0 && expiresAt <= Math.floor(nowMillis / 1000);
 export function getSaleKey({ payee, amount, minAmount, reference, expiresAt, lastEpoch, isReusable }) {
     const key = `${payee}/${minAmount ? 0 : amount}/${reference}`;
@@ -34,3 +34,4 @@ export function withdrawTrust(counters) {
         provenCheckpoint: counters.provenCheckpoint - counters.trustedCheckpointCount, trustedSpendCount: 0, trustedCheckpointCount: 0,
     };
 }
+export const isVerifiedPaid = ({ state, isVerified }) => isVerified === true && (state === "final" || state === "duplicate");

@@ -35,7 +35,10 @@ export class WalletState {
     sales = new Map();
     tasks = new Map();
     searches = new Map();
-    account = { isReading: false, isProving: false, latestRead: NO_READ, readDueMillis: 0, currentProofCount: 0 };
+    account = {
+        isReading: false, isProving: false, latestRead: NO_READ, readDueMillis: 0, currentProofCount: 0,
+        currentProof: undefined, comparisonDueMillis: 0,
+    };
     pipeline = { state: "closed", fence: undefined, inFlight: new Set(), waitingCalls: new Set(), fenceCount: 0, unfundedFenceNumber: 0 };
     lostSpentCount = 0;
     refusedFillerExpiry = 0;

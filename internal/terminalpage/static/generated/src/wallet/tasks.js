@@ -1,5 +1,5 @@
 import { ZERO_REFERENCE } from "../payment.js";
-import { UNDATED_MILLIS, getRecordKey, getRecordRequest, getStatus, isBeingCancelled, isExpired, isSearchable, isUnresolved } from "./record.js";
+import { UNDATED_MILLIS, getRecordKey, getRecordRequest, getStatus, isBeingCancelled, isExpired, isSearchable, isUnresolved, isVerifiedPaid } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, DEFAULT_LIFETIME_MILLIS, MAX_EPOCH_LAG, QUERY_TIMEOUT_MILLIS } from "./state.js";
 export const HAND_OVER_GRACE_MILLIS = 1000;
 export const CANCELLATION_TIMEOUT_MILLIS = 3000;
@@ -107,8 +107,16 @@ export function applyAccountRead(m, read) {
     if (read.isConnected && !read.isUnfunded && !read.isWrongNetwork)
         m.account.readDueMillis = m.nowMillis + DEFAULT_LIFETIME_MILLIS;
 }
-export async function applyAccountProof(m, { nextSequence, checkpoint, isCurrent, timeMillis, hasLaterPayments }) {
-    const { counters } = m;
+function markLostSales(m, nextSequence) {
+    const paidSales = [...m.sales.values()].filter(({ record }) => isVerifiedPaid(record));
+    const hasUnspentCoin = (sale) => sale.record.state === "final" && sale.minSequence >= nextSequence;
+    const firstEpoch = paidSales.filter(hasUnspentCoin).reduce((epoch, { record }) => Math.min(epoch, record.epoch ?? 0), m.counters.highestEpoch);
+    const lostSales = paidSales.filter((sale) => hasUnspentCoin(sale) || (sale.isRanged && (sale.record.epoch ?? 0) >= firstEpoch));
+    for (const sale of lostSales.sort((a, b) => (a.record.signed.signature < b.record.signed.signature ? -1 : 1)))
+        m.storeRecord(sale, { state: "lost", isVerified: false });
+}
+export async function applyAccountProof(m, proof) {
+    const [{ counters }, { nextSequence, checkpoint, isCurrent, timeMillis, hasLaterPayments }] = [m, proof];
     m.account.isProving = false;
     if (isCurrent && !m.config.trustsGateways) {
         if (counters.provenCheckpoint > checkpoint + MAX_EPOCH_LAG)
@@ -118,7 +126,7 @@ export async function applyAccountProof(m, { nextSequence, checkpoint, isCurrent
     m.raiseSpentCount(nextSequence);
     counters.provenCheckpoint = Math.max(counters.provenCheckpoint, checkpoint);
     if (isCurrent)
-        m.account.currentProofCount++;
+        [m.account.currentProof, m.account.currentProofCount] = [proof, m.account.currentProofCount + 1];
     for (const open of isCurrent ? m.unresolved.filter((open) => !open.record.isPremature && open.isPrematureAt(checkpoint)) : []) {
         m.storeFlag(open, "isPremature", true);
         await fillGaps(m);
@@ -130,6 +138,7 @@ export async function applyAccountProof(m, { nextSequence, checkpoint, isCurrent
     }
     if (checkpoint > 0 && checkpoint >= Math.max(counters.highestEpoch, counters.provenCheckpoint)) {
         if (nextSequence < counters.spentCount && !hasLaterPayments && !m.config.trustsGateways) {
+            markLostSales(m, nextSequence);
             [m.lostSpentCount, counters.explainedCount] = [Math.max(m.lostSpentCount, counters.spentCount), 0];
             [counters.spentCount, counters.baseCount, m.pipeline.state] = [nextSequence, nextSequence, "closed"];
             for (const open of nextSequence > 0 ? m.listPending() : []) {

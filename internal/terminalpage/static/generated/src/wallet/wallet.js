@@ -9,7 +9,7 @@ import { checkExpiry, checkUint64 } from "../values.js";
 import { describeFailure } from "./failures.js";
 import { WalletHost } from "./host.js";
 import { Machine } from "./machine.js";
-import { getStatus, getSaleKey } from "./record.js";
+import { getStatus, getSaleKey, isVerifiedPaid } from "./record.js";
 import { WalletRequests } from "./requests.js";
 import { formatHeader, parseLines } from "./storage.js";
 const MIN_RETENTION_MILLIS = 31 * 24 * 3600_000;
@@ -89,6 +89,12 @@ export class Wallet {
     findRecord(request) {
         return this.host.machine.sales.get(getSaleKey(request))?.record;
     }
+    async compareRecord(request, options) {
+        const record = this.findRecord(request);
+        if (record && isVerifiedPaid(record))
+            await this.#runCall((call) => ({ type: "comparison", call, record }), options);
+        return this.findRecord(request);
+    }
     async waitUntilIdle(options = {}) {
         await this.#runCall((call) => ({ type: "idleWait", call }), options);
     }
@@ -109,6 +115,7 @@ export class Wallet {
     async #runPurchase(request, isHandOver, options) {
         const fenceReference = encodeHex(crypto.getRandomValues(new Uint8Array(16)));
         let purchase = { type: "purchase", request: normalizeRequest(request), fenceReference, isHandOver, isConfirmedUnpaid: false, confirmedSubmitted: [] };
+        await this.compareRecord(purchase.request, options);
         return this.#runCall((call) => ({ ...purchase, call, nonce: crypto.getRandomValues(new Uint16Array(1))[0] }), options, async ({ failure, uncancelled = [] }) => {
             if ((failure === "unconfirmed" || failure === "amountUnconfirmed") && (await this.options.confirmUnpaid?.(request)) === true)
                 purchase = { ...purchase, isConfirmedUnpaid: true };

@@ -1,0 +1,195 @@
+package client
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/payment"
+)
+
+// closeEpoch returns an epoch that has all payments so far, and no later one.
+func (l *fakeLedger) closeEpoch() uint64 {
+	defer time.Sleep(fakeEpochDuration)
+	return l.getOpenEpoch()
+}
+
+// restoreNetwork loses all payments after lastEpoch. The chain continues from that epoch, and runs for runTime.
+func (l *fakeLedger) restoreNetwork(lastEpoch uint64, runTime time.Duration) {
+	time.Sleep(time.Minute) // Delayed requests end.
+	l.stateMutex.Lock()
+	l.versions = slices.DeleteFunc(l.versions, func(version ledgerVersion) bool { return version.epoch > lastEpoch })
+	for id, final := range l.outcomes {
+		if final.epoch > lastEpoch {
+			delete(l.outcomes, id)
+			delete(l.settled, final.fields.GetRequestKey())
+		}
+	}
+	for number := range l.checkpoints {
+		if number > lastEpoch {
+			delete(l.checkpoints, number)
+		}
+	}
+	l.startTime = time.Now().Add(-time.Duration(lastEpoch+1) * fakeEpochDuration)
+	l.stateMutex.Unlock()
+	time.Sleep(runTime)
+}
+
+// runWithBackups runs test with a restore that loses a few epochs, and with one that loses an hour.
+func runWithBackups(t *testing.T, test func(t *testing.T, f *reserveFixture, createBackup func() uint64)) {
+	for _, backupAge := range []time.Duration{0, time.Hour} {
+		t.Run(backupAge.String(), func(t *testing.T) {
+			runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+				test(t, f, func() uint64 {
+					defer time.Sleep(backupAge)
+					return f.closeEpoch()
+				})
+			})
+		})
+	}
+}
+
+// KB2020.
+func TestDepotCapturesAgainWhatARestoreHasLost(t *testing.T) {
+	runWithBackups(t, func(t *testing.T, f *reserveFixture, createBackup func() uint64) {
+		f.requireReserve("reserve", 2000, testTerm)
+		fares := []Fare{f.takeFare("reserve", 100), f.takeFare("reserve", 200), f.takeFare("reserve", 300)}
+		require.Equal(t, "captured 100", f.captureFares("journal", fares[:1]))
+		lastEpoch := createBackup()
+		require.Equal(t, "captured 200", f.captureFares("journal", fares[1:2]))
+		f.runDepot("journal", time.Second, fares[2:], f.losePayments(payment.KindCapture, true))
+		f.restoreNetwork(lastEpoch, 20*time.Second)
+		require.EqualValues(t, 100, f.readRevenue())
+		require.Equal(t, "unknown 200", f.captureFares("journal", fares[1:2], serveNothing))
+		require.Equal(t, CaptureUnknown, f.runDepot("journal", time.Second, fares[1:2], f.losePayments(payment.KindCapture, false))[0].Status)
+		require.Equal(t, "captured_earlier 100; captured_earlier 200; captured 300", f.captureFares("journal", fares))
+		require.EqualValues(t, 600, f.readRevenue())
+		capture := f.runDepot("journal", time.Minute, fares[1:2])[0]
+		require.Contains(t, f.outcomes, capture.PaymentID)
+	})
+}
+
+func TestLostCaptureOfALostDepositDeniesNoRider(t *testing.T) {
+	runWithBackups(t, func(t *testing.T, f *reserveFixture, createBackup func() uint64) {
+		f.requireReserve("reserve", 100, testTerm)
+		lastEpoch := createBackup()
+		f.requireReserve("reserve", 2000, time.Hour)
+		fares := []Fare{f.takeFare("reserve", 200)}
+		require.Equal(t, "captured 200", f.captureFares("journal", fares))
+		f.restoreNetwork(lastEpoch, 20*time.Second)
+		require.Equal(t, "lost unfunded 200", f.captureFares("journal", fares))
+	})
+}
+
+func TestHiddenRegisterCausesNoSecondCapture(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.requireReserve("reserve", 2000, testTerm)
+		fares := []Fare{f.takeFare("reserve", 200)}
+		first := f.runDepot("journal", time.Minute, fares)[0]
+		for _, advanceTime := range []func(){func() {}, f.exceedRetention} {
+			advanceTime()
+			lieEnd := time.Now().Add(time.Second)
+			repeated := f.runDepot("journal", 10*time.Minute, fares, func(writer http.ResponseWriter, request *http.Request) {
+				if time.Now().Before(lieEnd) {
+					routeRequests("/v1/accounts/", f.serveAbsence(f.serveGateway), f.serveGateway)(writer, request)
+				} else {
+					f.serveGateway(writer, request)
+				}
+			})[0]
+			require.Equal(t, CaptureEarlier, repeated.Status)
+			require.Equal(t, first.PaymentID, repeated.PaymentID)
+		}
+		require.EqualValues(t, 200, f.readRevenue())
+	})
+}
+
+// sendRepeatedly returns the result of the first call, in a new process, whose outcome is known.
+func (f *reserveFixture) sendRepeatedly(request payment.Request, gateways ...http.HandlerFunc) (result Result, err error) {
+	for range 12 {
+		f.runWallet("reserve", DefaultTimeout, gateways, func(wallet *Wallet) { _, result, err = wallet.Send(f.t.Context(), request) })
+		if _, isUnknown := errors.AsType[*OutcomeUnknownError](err); !isUnknown {
+			break
+		}
+	}
+	return result, err
+}
+
+func (f *reserveFixture) newRangedRequest(amount uint64) payment.Request {
+	request := newFareRequest(amount)
+	request.ExpiresAt, request.LastEpoch = uint64(time.Now().Add(time.Hour).Unix()), f.getOpenEpoch()+100
+	return request
+}
+
+// KB2022.
+func TestRepeatedRequestIsPaidOnlyIfTheRestoredLedgerHasIt(t *testing.T) {
+	runWithBackups(t, func(t *testing.T, f *reserveFixture, createBackup func() uint64) {
+		kept := f.newRangedRequest(100)
+		requireValue(f.sendRepeatedly(kept))
+		lastEpoch := createBackup()
+		lost := f.newRangedRequest(200)
+		requireValue(f.sendRepeatedly(lost))
+		f.runWallet("reserve", time.Minute, nil, func(wallet *Wallet) { require.NoError(t, wallet.rewriteLog()) }) // Both are now in the index.
+		f.restoreNetwork(lastEpoch, 20*time.Second)
+		require.False(t, requireValue(f.sendRepeatedly(lost)).IsRepeat)
+		require.EqualValues(t, 300, f.readRevenue())
+		require.Equal(t, EvidenceWallet, requireValue(f.sendRepeatedly(kept)).Evidence)
+	})
+}
+
+func TestReplayedAccountCausesNoSecondPayment(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		time.Sleep(time.Minute)
+		request, oldNumber := f.newRangedRequest(100), f.getCertifiedNumber()
+		requireValue(f.sendRepeatedly(request))
+		lyingGateway := routeRequests("/proof", f.serveReplay(oldNumber), routeRequests("/v1/accounts/", func(writer http.ResponseWriter, _ *http.Request) {
+			writeJSON(writer, http.StatusOK, payment.Account{Balance: 1})
+		}, f.serveGateway))
+		for _, gateway := range []http.HandlerFunc{lyingGateway, serveNothing, f.serveGateway} {
+			require.Equal(t, EvidenceWallet, requireValue(f.sendRepeatedly(request, gateway)).Evidence)
+		}
+		require.EqualValues(t, 100, f.readRevenue())
+	})
+}
+
+// KB2021.
+func TestReserveOpensAgainAfterARestore(t *testing.T) {
+	for _, isExtension := range []bool{false, true} {
+		runWithBackups(t, func(t *testing.T, f *reserveFixture, createBackup func() uint64) {
+			var fares []Fare
+			if isExtension {
+				f.requireReserve("reserve", 500, 24*time.Hour)
+				fares = append(fares, f.takeFare("reserve", 100))
+			}
+			lastEpoch, deadline := createBackup(), time.Now().Add(testTerm)
+			f.captureFares("journal", fares)
+			requireValue(f.openReserve("reserve", 2000, deadline))
+			require.NoError(t, f.endorseReserve("reserve"))
+			fares = append(fares, f.takeFare("reserve", 200))
+			f.restoreNetwork(lastEpoch, time.Minute)
+			require.EqualValues(t, 2000, requireValue(f.openReserve("reserve", 2000, deadline)).Available)
+			require.EqualValues(t, deadline.Unix(), f.readAccount(payment.ComputeRegisterAddress(f.reserve.ComputeAddress(), payment.DeadlineRegister)).NextSequence)
+			require.NoError(t, f.endorseReserve("reserve"))
+			require.NotRegexp(t, "lost|unknown|unattributed", f.captureFares("journal", append(fares, f.takeFare("reserve", 2000))))
+			require.Zero(t, f.readAccount(f.reserve.ComputeAddress()).Balance)
+		})
+	}
+}
+
+// KB2021.
+func TestKeyIsReplacedAgainAfterARestore(t *testing.T) {
+	runWithBackups(t, func(t *testing.T, f *reserveFixture, createBackup func() uint64) {
+		lastEpoch := createBackup()
+		require.NoError(t, f.replaceKey())
+		f.restoreNetwork(lastEpoch, 20*time.Second)
+		if err := f.replaceKey(); err != nil { // A wallet can need 32 epochs to learn of the restore.
+			require.ErrorAs(t, err, new(*OutcomeUnknownError))
+			require.NoError(t, f.replaceKey())
+		}
+		require.Equal(t, f.minFirstDeposit, genesis.TestWalletBalance-f.readAccount(f.reserve.Owner).Balance)
+	})
+}
