@@ -19,6 +19,7 @@ type VoidGuard struct {
 	canWitness func(account payment.Address) bool
 	// marginWeight is 0 before EnableMargin.
 	marginWeight uint64
+	applied      appliedCredits
 	credits      [2]creditSet // by the parity of the epoch
 	// horizons holds, by target, the last epoch with a live credit when this validator first saw a void of the target.
 	horizons map[payment.ID]uint64
@@ -83,7 +84,9 @@ func (g *VoidGuard) AddBatch(batch *lane.Batch, isVoting bool) (opposed []int) {
 
 // canMissCredit reports whether the voters of a void in epoch could each overlook another final credit.
 func (g *VoidGuard) canMissCredit(void *lane.Void, target *lane.Payment, epoch, applied uint64) bool {
-	if witness, isWitnessed := lane.GetWitness(&void.Void); isWitnessed {
+	if witness, isWitnessed := lane.GetWitness(&void.Void); witness == marginWitness {
+		return !g.hasMargin(target, epoch)
+	} else if isWitnessed {
 		return epoch != applied+2 || !g.matchesWitness(witness, target) // All voters must start from one snapshot.
 	}
 	// In the open epoch, a checkpoint that this validator has not applied can hold a credit that it never saw.

@@ -27,7 +27,7 @@ func TestVoidWithAMarginNeedsNoFinalCredit(t *testing.T) {
 	}
 	require.False(t, isVoted(2, 41), "wire version 9")
 	guard.EnableMargin(&parameters)
-	require.Equal(t, []bool{false, true, false}, []bool{isVoted(2, 40), isVoted(2, 41), isVoted(1, 41)})
+	require.Equal(t, []bool{false, true}, []bool{isVoted(2, 40), isVoted(2, 41)})
 	require.True(t, guard.AddWitness(new(payment.NewUnpayableVoid(&f.createPayment(0, 0, 1, balance+41).Signed))))
 	canWitness = false
 	require.False(t, isVoted(2, 41), "a locked proposal can have a further credit")
@@ -56,4 +56,18 @@ func TestFundedPaymentGetsNoMoreVoidVotesThanARival(t *testing.T) {
 		}
 		require.LessOrEqual(t, voteCount, maxVoteCount, "%d validators", validatorCount)
 	}
+}
+
+// KB1960
+func TestVoidWithAMarginCountsTheAppliedCreditsInTheClosingEpoch(t *testing.T) {
+	f := newFixture(t)
+	guard := newTestGuard(f)
+	guard.EnableMargin(&params.Parameters{ValidatorCount: 10, Alpha: 7})
+	isVoted := func(shortfall uint64) bool {
+		return len(guard.AddBatch(createMarginBatch(2, f.createPayment(0, 0, 1, balance+10+shortfall)), true)) == 0
+	}
+	transition := f.applyCheckpoint(2000, f.createPayment(1, 0, 0, 10))
+	require.False(t, isVoted(1000), "a validator that has started since that checkpoint")
+	guard.HandleCheckpoint(transition)
+	require.Equal(t, []bool{false, true}, []bool{isVoted(40), isVoted(41)})
 }

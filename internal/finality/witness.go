@@ -19,7 +19,7 @@ const maxWitnessCredits = 64
 func (g *VoidGuard) AddWitness(void *payment.Void) (isAdded bool) {
 	target := lane.NewVoidTarget(void)
 	witness, isKnown := g.computeWitness(target)
-	if creditSum := g.sumLiveCredits(target); creditSum > 0 && g.hasMargin(target, creditSum) {
+	if g.hasMargin(target, g.tracker.epochs[1].number) {
 		witness, isKnown = marginWitness, true
 	}
 	if isKnown {
@@ -29,9 +29,6 @@ func (g *VoidGuard) AddWitness(void *payment.Void) (isAdded bool) {
 }
 
 func (g *VoidGuard) matchesWitness(witness lane.Witness, target *lane.Payment) bool {
-	if witness == marginWitness {
-		return g.hasMargin(target, g.sumLiveCredits(target))
-	}
 	expected, isKnown := g.computeWitness(target)
 	return isKnown && witness == expected
 }
