@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"voltra.dev/voltra/payment"
@@ -18,6 +19,8 @@ type batchPayment struct {
 	isInGroup, isAlone, isSettled bool
 	// isOrderStrict means that it was in a cycle of waits, so that it now waits only for the credits that precede it.
 	isOrderStrict bool
+	// isDeferred means that it is ranged, and is not sent before the credits that precede it are settled.
+	isDeferred bool
 	// isTooSmall means that its last decline was for the first deposit of its payee.
 	isTooSmall bool
 	// These are the settledCreditCount of its payer and of its payee when it was last sent.
@@ -38,12 +41,15 @@ type batchAccount struct {
 	hasGap bool
 	// hasUnknownCredit means that a credit has ended without an outcome, so a repeat of the batch can still apply it.
 	hasUnknownCredit bool
+	// defersNothing means that the batch has stalled behind a deferred debit, which can fund those credits.
+	defersNothing bool
 }
 
-// batchSchedule decides when each payment of a batch is sent. clients/typescript/src/batch_schedule.ts does the same. It keeps two rules:
+// batchSchedule decides when each payment of a batch is sent. clients/typescript/src/batch_schedule.ts does the same. It keeps these rules:
 //
 //   - Only a submission of its own can void a payment, and that starts after the credits of its payer are settled,
 //     and those that can create its payee if it is too small for that. It sends no void if one of those has no outcome.
+//   - A ranged payment can overtake its payer's earlier ones, so it waits for the credits that precede it.
 //   - The payments behind a blocked one are in no request, so they delay no other payer.
 type batchSchedule struct {
 	queue          []*batchPayment // the next one is last
@@ -99,12 +105,26 @@ func (s *batchSchedule) takeGroup(size int) (group, behindGap []*batchPayment) {
 	for ; len(s.queue) > 0 && len(group) < size; s.queue = s.queue[:len(s.queue)-1] {
 		if next := s.queue[len(s.queue)-1]; next.payer.hasGap {
 			behindGap = append(behindGap, next)
-		} else if !next.holdIfBlocked() {
+		} else if !next.holdIfBlocked() && !s.deferPayment(next) {
 			next.isInGroup, group = true, append(group, next)
 			next.knownCreditCount, next.knownDepositCount = next.payer.settledCreditCount, next.payee.settledCreditCount
 		}
 	}
 	return group, behindGap
+}
+
+func (s *batchSchedule) deferPayment(next *batchPayment) (isDeferred bool) {
+	payer, credit := next.payer, findUnsettled(&next.payer.credits)
+	next.isDeferred = next.signed.IsRanged() && !payer.defersNothing && credit != nil && credit.order < next.order && findUnsettled(&payer.debits) != next
+	if next.isDeferred {
+		s.holdForCredits(next)
+	}
+	return next.isDeferred
+}
+
+func (s *batchSchedule) holdForCredits(debit *batchPayment) {
+	debit.payer.blocker, debit.payer.held = debit, append(debit.payer.held, debit)
+	s.waiting[debit.payer] = true
 }
 
 func (p *batchPayment) holdIfBlocked() bool {
@@ -117,7 +137,7 @@ func (p *batchPayment) holdIfBlocked() bool {
 
 // findAwaited returns the entry whose result p needs before its void, or nil.
 func (p *batchPayment) findAwaited() *batchPayment {
-	isAwaited := func(credit *batchPayment) bool { return credit.order < p.order || !p.isOrderStrict }
+	isAwaited := func(credit *batchPayment) bool { return credit.order < p.order || !p.isOrderStrict && !p.isDeferred }
 	if credit := findUnsettled(&p.payer.credits); credit != nil && isAwaited(credit) {
 		return credit
 	}
@@ -143,8 +163,7 @@ func (s *batchSchedule) separatePayment(left *batchPayment) {
 		return
 	}
 	if left.isAlone = left.findAwaited() == nil; !left.isAlone {
-		left.payer.blocker, left.payer.held = left, append(left.payer.held, left)
-		s.waiting[left.payer] = true
+		s.holdForCredits(left)
 	} else {
 		left.omitsVoid = left.payer.hasUnknownCredit || left.isTooSmall && left.payee.hasUnknownCredit
 	}
@@ -168,7 +187,9 @@ func (s *batchSchedule) settlePayment(settled *batchPayment, hasGap bool) {
 	settled.isSettled = true
 	s.unsettledCount--
 	settled.payee.settledCreditCount++
-	settled.payee.hasUnknownCredit = settled.payee.hasUnknownCredit || settled.result.Evidence == "" && settled.payee != settled.payer
+	if settled.result.Evidence == "" && settled.payee != settled.payer && !errors.Is(settled.cause, payment.ErrInvalidSignature) {
+		settled.payee.hasUnknownCredit = true
+	}
 	if payer := settled.payer; payer.blocker == settled {
 		payer.hasGap = hasGap
 		s.releaseHeld(payer)
@@ -180,7 +201,7 @@ func (s *batchSchedule) settlePayment(settled *batchPayment, hasGap bool) {
 // The caller has nothing left to send, and no open group. A debit that a credit can have funded since its decline is sent again first.
 func (s *batchSchedule) breakCycles() {
 	for account := range s.waiting {
-		if !account.blocker.isAlone && account.blocker.canSucceed() {
+		if !account.blocker.isAlone && !account.blocker.isDeferred && account.blocker.canSucceed() {
 			s.releaseHeld(account)
 		}
 		s.releaseIfFunded(account)
@@ -195,7 +216,13 @@ func (s *batchSchedule) breakCycles() {
 			visited[account], path = true, append(path, account)
 		}
 		if start := slices.Index(path, account); start >= 0 && !account.awaitsSubmission() {
-			for _, member := range path[start:] {
+			cycle := path[start:]
+			if index := slices.IndexFunc(cycle, func(member *batchAccount) bool { return member.blocker.isDeferred }); index >= 0 {
+				cycle[index].defersNothing = true
+				s.releaseHeld(cycle[index])
+				continue
+			}
+			for _, member := range cycle {
 				member.blocker.isOrderStrict = true
 				s.releaseIfFunded(member)
 			}

@@ -28,6 +28,7 @@ type traceLedger struct {
 	changes   map[payment.Address]int64
 	sequences map[payment.Address]uint64
 	outcomes  map[payment.ID]payment.Status
+	invalidID payment.ID
 }
 
 func (f *fakeNetwork) newTraceLedger() *traceLedger {
@@ -44,6 +45,8 @@ func (l *traceLedger) applyPayment(signed *payment.Signed, isVoid bool) any {
 	isTooSmall := signed.Payee == newAccount && l.changes[newAccount] == 0 && signed.Amount < 500
 	switch isFunded := int64(signed.Amount) <= 1000+l.changes[signed.Payer]; {
 	case l.outcomes[id] != payment.StatusPending:
+	case id == l.invalidID:
+		return payment.BatchProblem{PaymentID: id, Problem: payment.Problem{Status: http.StatusBadRequest, Code: "invalid_signature"}}
 	case signed.Sequence > l.sequences[signed.Payer]:
 		return payment.Response{PaymentID: id, IsBehindGap: true}
 	case isTooSmall && !isVoid:
@@ -51,9 +54,9 @@ func (l *traceLedger) applyPayment(signed *payment.Signed, isVoid bool) any {
 	case isFunded && !isTooSmall:
 		l.changes[signed.Payer] -= int64(signed.Amount)
 		l.changes[signed.Payee] += int64(signed.Amount)
-		l.outcomes[id], l.sequences[signed.Payer] = payment.StatusFinal, signed.Sequence+1
+		l.outcomes[id], l.sequences[signed.Payer] = payment.StatusFinal, l.sequences[signed.Payer]+1
 	case isVoid:
-		l.outcomes[id], l.sequences[signed.Payer] = payment.StatusRefused, signed.Sequence+1
+		l.outcomes[id], l.sequences[signed.Payer] = payment.StatusRefused, l.sequences[signed.Payer]+1
 	default:
 		return payment.BatchProblem{PaymentID: id, Problem: payment.Problem{Status: http.StatusUnprocessableEntity, Code: "insufficient_funds"}}
 	}
@@ -147,6 +150,7 @@ func TestBatchGivesTheResultsOfTheSharedTraces(t *testing.T) {
 				Payer, Payee, Sequence, Count, Amount uint64
 				PayerCount                            uint64 `json:"payer_count"`
 				IsMalformed                           bool   `json:"malformed"`
+				IsRanged                              bool   `json:"ranged"`
 				IsExternal                            bool   `json:"external"`
 				Expected                              string
 			}
@@ -162,6 +166,9 @@ func TestBatchGivesTheResultsOfTheSharedTraces(t *testing.T) {
 				var expected, actual []string
 				for _, row := range trace.Rows {
 					fields := payment.Payment{Payee: payment.NewKey(genesis.DeriveTestWalletSeed(row.Payee)).GetAddress(), Amount: row.Amount, ExpiresAt: 4e9}
+					if row.IsRanged {
+						fields.Kind, fields.LastEpoch = payment.KindTransfer, 99
+					}
 					if row.IsMalformed {
 						fields.Reference = payment.Reference{1}
 					}
@@ -189,6 +196,24 @@ func TestBatchGivesTheResultsOfTheSharedTraces(t *testing.T) {
 			})
 		})
 	}
+}
+
+// KB2014
+func TestInvalidCreditKeepsNoPaymentOfItsPayeeUnknown(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		payee := payment.NewKey([32]byte{2})
+		credit, creditID := payerKey.Sign(f.GetID(), payment.Payment{Payee: payee.GetAddress(), Amount: 500, ExpiresAt: 4e9})
+		debit, _ := payee.Sign(f.GetID(), payment.Payment{Payee: shop, Amount: 1200, ExpiresAt: 4e9})
+		credit.Signature[0]++
+		ledger := f.newTraceLedger()
+		ledger.invalidID = creditID
+		c := f.newClient(t, ledger.ServeHTTP)
+		c.config.TrustGateways = true
+		results := c.SubmitBatch(t.Context(), []BatchEntry{{&credit, ExpectAnySale()}, {&debit, ExpectAnySale()}})
+		require.ErrorIs(t, results[0].Err, payment.ErrInvalidSignature)
+		require.Equal(t, payment.StatusRefused, results[1].Status)
+		time.Sleep(time.Second)
+	})
 }
 
 // KB2012. Without a deadline, each step has its own timeout, so the credit ends first.

@@ -145,8 +145,10 @@ func (o *openSale) removeFile(command *cobra.Command) {
 	if !o.isStored {
 		return
 	}
-	if err := os.Remove(o.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		command.PrintErrf("warning: delete the start of this sale, or --new-sale accepts its payment again: %v\n", err)
+	for _, path := range []string{o.path, o.path + watchedSuffix} { // A watcher can rename it until the first removal.
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			command.PrintErrf("warning: delete the start of this sale, or --new-sale accepts its payment again: %v\n", err)
+		}
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/cli"
@@ -147,4 +148,15 @@ func TestCancellationReportsOnlyAPaymentOfItsSaleAsPaid(t *testing.T) {
 
 	f.signNextPayment(1)
 	f.requireTillExit(cli.ExitRefused, "cancel", "--key", key)
+}
+
+// KB2015
+func TestSaleEndsAlthoughAWatcherHasRenamedItsFile(t *testing.T) {
+	t.Parallel()
+	path, command := filepath.Join(t.TempDir(), "payment.sale"), &cobra.Command{}
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	submitter, watcher := openSale{path: path, isStored: true}, openSale{path: path, isStored: true}
+	watcher.markWatched(command)
+	submitter.removeFile(command)
+	require.NoFileExists(t, path+watchedSuffix)
 }

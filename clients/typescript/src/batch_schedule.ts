@@ -12,6 +12,8 @@ export interface ScheduledPayment {
   isSettled?: boolean;
   /** It was in a cycle of waits, so it now waits only for the credits that precede it. */
   isOrderStrict?: boolean;
+  /** It is ranged, and is not sent before the credits that precede it are settled. */
+  isDeferred?: boolean;
   /** Its last decline was for the first deposit of its payee. */
   isTooSmall?: boolean;
   /** These are the settledCreditCount of its payer and of its payee when it was last sent. */
@@ -34,6 +36,8 @@ interface Account<T> {
   hasGap?: boolean;
   /** A credit has ended without an outcome, so a repeat of the batch can still apply it. */
   hasUnknownCredit?: boolean;
+  /** The batch has stalled behind a deferred debit, which can fund those credits. */
+  defersNothing?: boolean;
 }
 
 function findUnsettled<T extends ScheduledPayment>(payments: T[]): T | undefined {
@@ -74,7 +78,7 @@ export class BatchSchedule<T extends ScheduledPayment> {
     while (this.hasQueued && group.length < size) {
       const next = this.#queue.pop()!;
       if (this.#getPayer(next).hasGap) behindGap.push(next);
-      else if (!this.#holdIfBlocked(next)) group.push(Object.assign(next, { isInGroup: true, knownCreditCount: this.#getPayer(next).settledCreditCount, knownDepositCount: this.#getPayee(next).settledCreditCount }));
+      else if (!this.#holdIfBlocked(next) && !this.#deferPayment(next)) group.push(Object.assign(next, { isInGroup: true, knownCreditCount: this.#getPayer(next).settledCreditCount, knownDepositCount: this.#getPayee(next).settledCreditCount }));
     }
     return { group, behindGap };
   }
@@ -84,10 +88,20 @@ export class BatchSchedule<T extends ScheduledPayment> {
     left.isInGroup = false;
     if (this.#holdIfBlocked(left)) return;
     left.isAlone = !this.#findAwaited(left);
-    if (left.isAlone) return;
-    const payer = this.#getPayer(left);
-    payer.blocker = left;
-    payer.held.push(left);
+    if (!left.isAlone) this.#holdForCredits(left);
+  }
+
+  #deferPayment(next: T): boolean {
+    const { credits, debits, defersNothing } = this.#getPayer(next);
+    next.isDeferred = next.signed.ranged !== undefined && !defersNothing && (findUnsettled(credits)?.order ?? Infinity) < next.order! && findUnsettled(debits) !== next;
+    if (next.isDeferred) this.#holdForCredits(next);
+    return next.isDeferred;
+  }
+
+  #holdForCredits(debit: T): void {
+    const payer = this.#getPayer(debit);
+    payer.blocker = debit;
+    payer.held.push(debit);
     this.#waiting.add(payer);
   }
 
@@ -123,7 +137,7 @@ export class BatchSchedule<T extends ScheduledPayment> {
   /** Ends the waits for later credits in each cycle of waiting accounts that no running submission can fund. The caller has nothing left to send, and no open group. */
   breakCycles(): void {
     for (const account of this.#waiting) {
-      if (!account.blocker!.isAlone && this.#canSucceed(account.blocker!)) this.#releaseHeld(account);
+      if (!account.blocker!.isAlone && !account.blocker!.isDeferred && this.#canSucceed(account.blocker!)) this.#releaseHeld(account);
       this.#releaseIfFunded(account);
     }
     if (this.hasQueued) return;
@@ -136,7 +150,10 @@ export class BatchSchedule<T extends ScheduledPayment> {
         path.push(account);
       }
       if (!path.includes(account) || this.#awaitsSubmission(account)) continue;
-      for (const member of path.slice(path.indexOf(account))) {
+      const cycle = path.slice(path.indexOf(account));
+      const deferring = cycle.find(({ blocker }) => blocker!.isDeferred);
+      if (deferring) this.#releaseHeld(Object.assign(deferring, { defersNothing: true }));
+      for (const member of deferring ? [] : cycle) {
         member.blocker!.isOrderStrict = true;
         this.#releaseIfFunded(member);
       }
@@ -180,7 +197,7 @@ export class BatchSchedule<T extends ScheduledPayment> {
   #findAwaited(debit: T): T | undefined {
     const { deposits } = this.#getPayee(debit);
     while (deposits.at(-1)?.isSettled || deposits.at(-1)?.isTooSmall) deposits.pop();
-    return [findUnsettled(this.#getPayer(debit).credits), debit.isTooSmall ? deposits.at(-1) : undefined].find((credit) => credit && (credit.order! < debit.order! || !debit.isOrderStrict));
+    return [findUnsettled(this.#getPayer(debit).credits), debit.isTooSmall ? deposits.at(-1) : undefined].find((credit) => credit && (credit.order! < debit.order! || (!debit.isOrderStrict && !debit.isDeferred)));
   }
 
   /** Reports whether an entry that was settled after the last sending of debit can have removed the cause of its decline. */

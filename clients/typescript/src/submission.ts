@@ -112,6 +112,8 @@ export class Submission {
   #clockRemark = "";
   /** Keeps a declined payment open. */
   omitsVoid = false;
+  /** The SDK itself has found the signature invalid. */
+  hasInvalidSignature = false;
   #isContested = false;
   #isBehindGap = false;
   #isDeclineReported = false;
@@ -302,6 +304,7 @@ export class Submission {
     this.#signatureCheck ??= hasValidSignature(this.context.network.id, signed);
     // A payer can cancel without the payment's signature, so only attestations end a cancellation.
     if ((await this.#signatureCheck) || this.cancellationBody) return { kind: "failed", detail: "HTTP 400 invalid_signature" };
+    this.hasInvalidSignature = true;
     return { kind: "verified", value: "invalid_signature" };
   }
 

@@ -11,10 +11,11 @@ const NEW_ACCOUNT = (await Key.deriveTestWallet(900)).address;
 const MALFORMED_REFERENCE = "01".repeat(16);
 
 /** Returns a replacement of fetch that acts as a trusted gateway, and adds each outcome to outcomes. It applies the external payments after 2 s. */
-function createLedger(outcomes, external) {
+function createLedger(outcomes, external, invalidId) {
   const [changes, sequences] = [new Map(), new Map()];
   const addChange = (address, amount) => changes.set(address, (changes.get(address) ?? 0n) + amount);
   const applyPayment = ({ payer, payee, sequence, amount, payment_id }, isVoid) => {
+    if (payment_id === invalidId) return { payment_id, problem: { status: 400, code: "invalid_signature" } };
     if (!outcomes.has(payment_id)) {
       if (sequence > (sequences.get(payer) ?? 0n)) return { payment_id, status: "pending", behind_gap: true };
       const isTooSmall = payee === NEW_ACCOUNT && !changes.has(payee) && amount < 500n;
@@ -22,7 +23,7 @@ function createLedger(outcomes, external) {
       if (!isFunded && !isVoid) return { payment_id, problem: { status: 422, code: isTooSmall ? "deposit_too_small" : "insufficient_funds" } };
       if (isFunded) [addChange(payer, -amount), addChange(payee, amount)];
       outcomes.set(payment_id, isFunded ? "final" : "refused");
-      sequences.set(payer, sequence + 1n);
+      sequences.set(payer, (sequences.get(payer) ?? 0n) + 1n);
     }
     return { payment_id, status: outcomes.get(payment_id), epoch: 7 };
   };
@@ -37,7 +38,7 @@ function createLedger(outcomes, external) {
     for (const signed of payments) signed.payment_id = await computePaymentId(network.id, signed);
     const answers = payments.map((signed) => applyPayment(signed, isVoid));
     if (pathname.endsWith("/batch")) return new Response(answers.map((answer) => `${JSON.stringify(answer)}\n`).join(""));
-    return Response.json(answers[0].problem ?? answers[0], { status: answers[0].problem ? 422 : 200 });
+    return Response.json(answers[0].problem ?? answers[0], { status: answers[0].problem?.status ?? 200 });
   };
 }
 
@@ -45,12 +46,12 @@ assert.ok(traces.length > 0);
 for (const { name, rows } of traces) {
   test(name, { timeout: 200_000 }, async (context) => {
     const [entries, external, expected, outcomes, controller] = [[], [], [], new Map(), new AbortController()];
-    for (const { payer, payer_count = 1, sequence, count = 1, payee, amount, malformed, external: isExternal, expected: status } of rows) {
+    for (const { payer, payer_count = 1, sequence, count = 1, payee, amount, malformed, ranged, external: isExternal, expected: status } of rows) {
       const fields = { payee: (await Key.deriveTestWallet(payee)).address, amount: BigInt(amount), reference: malformed ? MALFORMED_REFERENCE : sale.reference, expiresAt: 4e9 };
       for (let index = 0; index < payer_count; index++) {
         const key = await Key.deriveTestWallet(payer + index);
         for (let offset = 0; offset < count; offset++) {
-          const signed = await key.signPayment(network.id, { ...fields, sequence: BigInt(sequence + offset) });
+          const signed = await key.signPayment(network.id, { ...fields, ...(ranged ? { lastEpoch: 99 } : { sequence: BigInt(sequence + offset) }) });
           if (isExternal) external.push({ ...signed, payment_id: await computePaymentId(network.id, signed) });
           else [entries.push({ sale: fields, signed }), expected.push(status)];
         }
@@ -83,4 +84,15 @@ test("KB2012: a batch voids no payment behind an unknown credit", async (context
   const client = new Client({ network, gateways: ["http://gateway.invalid"], trustGateways: true });
   const results = await client.submitBatch(sales.map((fields, index) => ({ sale: fields, signed: signed[index] })), { timeoutMillis: 1000 });
   assert.deepEqual([results.map(({ reason }) => reason.name), outcomes.size], [["OutcomeUnknownError", "OutcomeUnknownError"], 0]);
+});
+
+test("KB2014: an invalid credit keeps no payment of its payee unknown", async (context) => {
+  const payee = await Key.deriveTestWallet(2);
+  const sales = [{ ...sale, payee: payee.address, amount: 500n }, { ...sale, amount: 1200n }];
+  const signed = await Promise.all([payer, payee].map((key, index) => key.signPayment(network.id, { ...sales[index], sequence: 0n, expiresAt: 4e9 })));
+  signed[0].signature = signed[1].signature;
+  context.mock.method(globalThis, "fetch", createLedger(new Map(), [], await computePaymentId(network.id, signed[0])));
+  const client = new Client({ network, gateways: ["http://gateway.invalid"], trustGateways: true });
+  const results = await client.submitBatch(sales.map((fields, index) => ({ sale: fields, signed: signed[index] })));
+  assert.deepEqual(results.map(({ reason }) => `${reason.name} ${reason.code}`), ["OutcomeUnknownError invalid_signature", "DeclinedError insufficient_funds"]);
 });

@@ -74,7 +74,7 @@ class BatchCall {
         const result = member.submission.awaitResult();
         void result.then(() => undefined, (error) => (error instanceof OutcomeUnknownError ? error : undefined)).then((unknown) => {
             this.#aloneCount--;
-            this.settleMember(member, result, unknown !== undefined, unknown?.code === GAP_CODE);
+            this.settleMember(member, result, unknown !== undefined && !member.submission.hasInvalidSignature, unknown?.code === GAP_CODE);
             if (this.#aloneQueue.length > 0)
                 this.submitAlone(this.#aloneQueue.shift());
         });

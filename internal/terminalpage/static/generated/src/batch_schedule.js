@@ -34,7 +34,7 @@ export class BatchSchedule {
             const next = this.#queue.pop();
             if (this.#getPayer(next).hasGap)
                 behindGap.push(next);
-            else if (!this.#holdIfBlocked(next))
+            else if (!this.#holdIfBlocked(next) && !this.#deferPayment(next))
                 group.push(Object.assign(next, { isInGroup: true, knownCreditCount: this.#getPayer(next).settledCreditCount, knownDepositCount: this.#getPayee(next).settledCreditCount }));
         }
         return { group, behindGap };
@@ -44,11 +44,20 @@ export class BatchSchedule {
         if (this.#holdIfBlocked(left))
             return;
         left.isAlone = !this.#findAwaited(left);
-        if (left.isAlone)
-            return;
-        const payer = this.#getPayer(left);
-        payer.blocker = left;
-        payer.held.push(left);
+        if (!left.isAlone)
+            this.#holdForCredits(left);
+    }
+    #deferPayment(next) {
+        const { credits, debits, defersNothing } = this.#getPayer(next);
+        next.isDeferred = next.signed.ranged !== undefined && !defersNothing && (findUnsettled(credits)?.order ?? Infinity) < next.order && findUnsettled(debits) !== next;
+        if (next.isDeferred)
+            this.#holdForCredits(next);
+        return next.isDeferred;
+    }
+    #holdForCredits(debit) {
+        const payer = this.#getPayer(debit);
+        payer.blocker = debit;
+        payer.held.push(debit);
         this.#waiting.add(payer);
     }
     recordGap(blocked) {
@@ -78,7 +87,7 @@ export class BatchSchedule {
     }
     breakCycles() {
         for (const account of this.#waiting) {
-            if (!account.blocker.isAlone && this.#canSucceed(account.blocker))
+            if (!account.blocker.isAlone && !account.blocker.isDeferred && this.#canSucceed(account.blocker))
                 this.#releaseHeld(account);
             this.#releaseIfFunded(account);
         }
@@ -94,7 +103,11 @@ export class BatchSchedule {
             }
             if (!path.includes(account) || this.#awaitsSubmission(account))
                 continue;
-            for (const member of path.slice(path.indexOf(account))) {
+            const cycle = path.slice(path.indexOf(account));
+            const deferring = cycle.find(({ blocker }) => blocker.isDeferred);
+            if (deferring)
+                this.#releaseHeld(Object.assign(deferring, { defersNothing: true }));
+            for (const member of deferring ? [] : cycle) {
                 member.blocker.isOrderStrict = true;
                 this.#releaseIfFunded(member);
             }
@@ -135,7 +148,7 @@ export class BatchSchedule {
         const { deposits } = this.#getPayee(debit);
         while (deposits.at(-1)?.isSettled || deposits.at(-1)?.isTooSmall)
             deposits.pop();
-        return [findUnsettled(this.#getPayer(debit).credits), debit.isTooSmall ? deposits.at(-1) : undefined].find((credit) => credit && (credit.order < debit.order || !debit.isOrderStrict));
+        return [findUnsettled(this.#getPayer(debit).credits), debit.isTooSmall ? deposits.at(-1) : undefined].find((credit) => credit && (credit.order < debit.order || (!debit.isOrderStrict && !debit.isDeferred)));
     }
     #canSucceed(debit) {
         return debit.knownCreditCount < this.#getPayer(debit).settledCreditCount || (debit.isTooSmall === true && debit.knownDepositCount < this.#getPayee(debit).settledCreditCount);

@@ -39,6 +39,7 @@ export class Submission {
     #isUnpayable = false;
     #clockRemark = "";
     omitsVoid = false;
+    hasInvalidSignature = false;
     #isContested = false;
     #isBehindGap = false;
     #isDeclineReported = false;
@@ -219,6 +220,7 @@ export class Submission {
         this.#signatureCheck ??= hasValidSignature(this.context.network.id, signed);
         if ((await this.#signatureCheck) || this.cancellationBody)
             return { kind: "failed", detail: "HTTP 400 invalid_signature" };
+        this.hasInvalidSignature = true;
         return { kind: "verified", value: "invalid_signature" };
     }
     async verifyClaim(response, gateway, signal) {
