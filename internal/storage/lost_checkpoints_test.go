@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/storage/disk"
 	"voltra.dev/voltra/internal/storage/storagetest"
@@ -77,9 +76,6 @@ func TestVotesAfterLostCheckpointsLastUntilAnEarlierEpochIsFrozen(t *testing.T) 
 
 // A stale validator freezes no epoch while it follows the chain that replaces its lost checkpoints.
 func TestVotesAfterLostCheckpointsDoNotApplyToAnotherChain(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB205", "votes of the lost chain") {
-		return
-	}
 	const storedNumber = 2
 	lostChain, newChain := newSmallChain(t), storagetest.NewChain(t, smallChainOptions, 0)
 	newChain.Reseed(1)
@@ -96,5 +92,21 @@ func TestVotesAfterLostCheckpointsDoNotApplyToAnotherChain(t *testing.T) {
 		store, recovery = storagetest.OpenStore(t, getSmallOptions(newChain, files))
 		require.NoError(t, store.Close())
 		require.Zero(t, len(recovery.Records), "votes of the lost chain")
+	})
+}
+
+// A peer has returned the lost checkpoints, so the votes after them still bind the validator.
+func TestVotesAfterLostCheckpointsApplyToTheSameChain(t *testing.T) {
+	const storedNumber = 2
+	chain := newSmallChain(t)
+	synctest.Test(t, func(t *testing.T) {
+		files, expected := buildDisk(t, chain, storedNumber)
+		require.NoError(t, files.RemoveAll(storagetest.Directory+"/log"))
+		for number := range uint64(storedNumber + 2) {
+			store, recovery := storagetest.OpenStore(t, getSmallOptions(chain, files))
+			require.Equal(t, selectRecordsAbove(expected.records, number), recovery.Records, "records at checkpoint %d", number)
+			require.NoError(t, chain.StoreNext(t, store, recovery.State))
+			require.NoError(t, store.Close())
+		}
 	})
 }

@@ -64,6 +64,8 @@ type opener struct {
 	reservationsWALID  uint32
 	reservationsDamage error
 	walDamage          error
+	// walRecords also has the chain records, and the votes of other chains.
+	walRecords []protocol.Record
 }
 
 // Open locks the data directory, creating it if necessary, and recovers from it.
@@ -209,7 +211,8 @@ func (o *opener) readFiles() (err error) {
 		FS: o.options.FS, Directory: o.options.FS.PathJoin(o.options.Directory, walName),
 		Owner: o.metadata.computeOwner(), SegmentBytes: o.options.getWALSegmentBytes(),
 	}, o.recovery.State.GetHeader().Number)
-	o.recovery.Records, o.walDamage = contents.Records, contents.Damage
+	o.walRecords, o.walDamage = contents.Records, contents.Damage
+	o.recovery.Records = selectRecordsOfChain(contents.Records, o.recovery.State.GetHeader())
 	return err
 }
 
@@ -320,6 +323,7 @@ func (o *opener) repairFiles() error {
 	o.logMutex.Lock()
 	defer o.logMutex.Unlock()
 	o.storedNumber.Store(number)
+	o.chainRecord.Store(newChainRecord(o.recovery.State.GetHeader(), o.recovery.State.GetHeader().ComputeRoot()))
 	o.notifyImageWriter()
 	return o.pruneFiles()
 }
@@ -333,7 +337,7 @@ func (o *opener) resumeLogs(number uint64) error {
 	}
 	var err error
 	if o.walDamage != nil {
-		err = o.wal.Rebuild(o.recovery.Records)
+		err = o.wal.Rebuild(o.walRecords)
 	} else {
 		err = o.wal.Resume()
 	}

@@ -122,6 +122,9 @@ type Store struct {
 	walMutex sync.Mutex
 	wal      *wal.Log
 	walID    uint32 // constant after Open
+	// chainRecord names the newest durable checkpoint. loggedChainRecord is the last one that was appended since Open.
+	chainRecord       atomic.Pointer[protocol.Record]
+	loggedChainRecord *protocol.Record
 	// sealCheckedAt is the time at which renewSeal last read the change times.
 	sealCheckedAt time.Time
 
@@ -163,7 +166,7 @@ func describeFailure(directory string, err error) error {
 func (s *Store) AppendRecords(records []protocol.Record) error {
 	s.walMutex.Lock()
 	defer s.walMutex.Unlock()
-	return s.runWrite(func() error { return s.wal.Append(records) })
+	return s.runWrite(func() error { return s.wal.Append(s.prependChainRecord(records)) })
 }
 
 // SyncRecords makes all appended records durable (R4).
@@ -209,6 +212,7 @@ func (s *Store) AppendCheckpoint(bundle []byte, certificate []byte, transition *
 			return err
 		}
 		s.storedNumber.Store(header.Number)
+		s.chainRecord.Store(newChainRecord(header, root))
 		s.notifyImageWriter()
 		return s.pruneFiles()
 	})

@@ -97,6 +97,8 @@ const (
 	RecordStamp
 	// RecordScoped holds a configuration number, and the kind and payload of another record.
 	RecordScoped
+	// RecordChain names the checkpoint on which the following votes were made. Only package storage reads it.
+	RecordChain
 )
 
 // IsScoped reports whether a RecordScoped wraps the records of kind k after configuration 0 (R20). None of them is a vote.

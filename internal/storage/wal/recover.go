@@ -94,11 +94,11 @@ func (l *Log) readRecords() ([]protocol.Record, error) {
 			record := protocol.Record{Epoch: frame.Tag, Kind: wire.RecordKind(payload[0]), Payload: payload[1:]}
 			// Earlier votes beyond the open epoch followed checkpoints that were lost, and that the network now replaces.
 			if openEpoch := record.Epoch + 1; record.Kind == wire.RecordFreeze && maxVoteEpoch > openEpoch {
-				records = slices.DeleteFunc(records, func(earlier protocol.Record) bool { return isVote(earlier) && earlier.Epoch > openEpoch })
+				records = slices.DeleteFunc(records, func(earlier protocol.Record) bool { return IsVote(earlier) && earlier.Epoch > openEpoch })
 				maxVoteEpoch = openEpoch
 			}
 			if record.Epoch > l.droppedThrough {
-				if records = append(records, record); isVote(record) {
+				if records = append(records, record); IsVote(record) {
 					maxVoteEpoch = max(maxVoteEpoch, record.Epoch)
 				}
 			}
@@ -110,9 +110,9 @@ func (l *Log) readRecords() ([]protocol.Record, error) {
 	return records, err
 }
 
-// isVote is true for the records that are written only while their epoch is live.
-func isVote(record protocol.Record) bool {
-	return !record.Kind.IsScoped() && record.Kind != wire.RecordScoped && record.Kind != wire.RecordStamp
+// IsVote is true for the records that are written only while their epoch is live.
+func IsVote(record protocol.Record) bool {
+	return !record.Kind.IsScoped() && record.Kind != wire.RecordScoped && record.Kind != wire.RecordStamp && record.Kind != wire.RecordChain
 }
 
 // Resume makes the records that Open returned durable and continues after them.
