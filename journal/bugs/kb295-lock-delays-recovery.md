@@ -8,7 +8,8 @@
 But a survivor cannot tell why a view has failed. With no rejecting validator and approvals that were 24 s late, as behind a slow link, the checkpoint omitted a void that the present rule keeps.
 That void can have been final on the lost disks, so a refusal would be taken back. The change was discarded.
 
-**Left to try.** The rejecting validator could name the void in a new message, and only that would end the retention. Leaders would also have to omit it while they retain the other locks.
-It would still drop the void sooner in a quorum that does not need that validator.
+**Second failed attempt.** The rejecting validator named the void in a new message, and only that ended its retention. The checkpoint of 10 validators formed within 30 s, and late approvals alone lost nothing.
+But a quorum that does not need that validator can keep the void. With one more vouch, 5 and 10 validators, and approvals up to 35 s late, the checkpoint omitted it in 12 of 30 runs. The present rule kept it in all 30.
+Also waiting for three views with a proposal left 6 of 30. A survivor cannot tell an absent validator from a late one, so it does not know whether the quorum needs the rejecting one. The change was discarded.
 
-**Tests.** `TestRecoveryKeepsLockedVoidDespiteLateApprovals` fails with the attempt. Expected to fail: `TestLockThatNoProposalCanKeepDelaysRecoveryByUnder30Seconds`.
+**Tests.** `TestRecoveryKeepsLockedVoidDespiteLateApprovals` fails with the first attempt, and `TestRecoveryKeepsLockedVoidThatASpareValidatorRejects` with the second. Expected to fail: `TestLockThatNoProposalCanKeepDelaysRecoveryByUnder30Seconds`.
