@@ -96,9 +96,9 @@ func (c *Collector) ReceiveMessage(now time.Time, from protocol.ValidatorIndex, 
 	return answers
 }
 
-// RequestAhead makes the first request of a collection before the outcome. A call of FlushRequests must follow.
+// RequestAhead makes the first request of a collection before the outcome, or after it in a congestion. A call of FlushRequests must follow.
 func (c *Collector) RequestAhead(now time.Time, attested *Collection, subject Subject) {
-	isMeasured := !subject.IsContested && !c.outage.isActive && c.selector.isMeasurementDue(now)
+	isMeasured := !subject.IsContested && !c.outage.isActive && subject.Outcome.ReachedAt.IsZero() && c.selector.isMeasurementDue(now)
 	attestors := attested.setChoice(c.chooseAttestors(now, attested, subject, isMeasured))
 	if attested.requestedAt, attested.isAskedAhead = now, !subject.IsContested; isMeasured {
 		c.selector.startMeasurement(now, subject, attestors)

@@ -28,5 +28,6 @@
 // get no answer, so that no gateway can cause much more traffic than it sends (request.go).
 //
 // A till that waits for a wallet's payment gets its attestations in the same way, from any validator. If a request
-// arrives after the outcome, the attestor answers at once, and not in its next round.
+// arrives after the outcome, the attestor answers at once, and not in its next round. In a congestion such a request
+// waits for the gateway's tick and names the entry, so that a late wait costs no more than a timely one.
 package attestation

@@ -53,7 +53,7 @@ func (f *outageFixture) takeAsked() (asked []protocol.ValidatorIndex) {
 
 func (f *outageFixture) startCollection() *Collection {
 	attested := NewCollection(f.order)
-	f.RequestAhead(f.selector.measuredAt, &attested, Subject{Payment: &lane.Payment{}})
+	f.RequestAhead(f.selector.measuredAt, &attested, Subject{Outcome: &LocalOutcome{}, Payment: &lane.Payment{}})
 	return &attested
 }
 

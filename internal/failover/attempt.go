@@ -106,7 +106,7 @@ type triedGateway struct {
 	retryTime  time.Time
 	isInFlight bool
 	isOverdue  bool // the request was in flight at a hedge
-	endedEarly bool // it declined, or answered pending before the wait was over
+	endedEarly bool // it declined, answered 429, or answered pending before the wait was over
 }
 
 // Attempt is the submission of one payment.
@@ -130,6 +130,7 @@ type Attempt struct {
 	lastSendTime, nextSendTime time.Time
 	overloadGap                time.Duration // the Retry-After of an AnswerUnavailable since the last request
 	isOverloaded               bool          // that answer was HTTP 429
+	wasRejected                bool          // any answer was HTTP 429
 }
 
 // GetOrder returns the order against which to verify the answers. It is fixed for the Attempt.
@@ -341,7 +342,8 @@ func (a *Attempt) HandleAnswer(now time.Time, request Request, answer Answer) {
 		tried.isInFlight = false
 		a.inFlightCount--
 		a.terminal.recordAnswer(now, request.Gateway, tried.sendTime)
-		a.rankGateway(now, tried, answer.Kind)
+		a.rankGateway(now, tried, answer)
+		a.wasRejected = a.wasRejected || answer.IsOverloaded
 		if answer.Kind == AnswerVerified && now.Sub(tried.sendTime) <= min(a.terminal.hedgeDelay, overloadWindow) {
 			a.terminal.gateways[request.Gateway].promptTime = now
 		}
@@ -379,9 +381,13 @@ func (a *Attempt) HandleAnswer(now time.Time, request Request, answer Answer) {
 	}
 }
 
-func (a *Attempt) rankGateway(now time.Time, tried *triedGateway, kind AnswerKind) {
-	terminal, gateway := a.terminal, tried.request.Gateway
+func (a *Attempt) rankGateway(now time.Time, tried *triedGateway, answer Answer) {
+	terminal, gateway, kind := a.terminal, tried.request.Gateway, answer.Kind
 	switch {
+	case answer.IsOverloaded && terminal.gateways[gateway].isProven:
+		// In an overload all running gateways answer 429, and their demotion would give the first ranks to the silent ones.
+		terminal.deferGateway(gateway)
+		tried.endedEarly = true
 	case kind == AnswerVerified && a.verdict == VerdictVerified:
 		// A late answer proves the gateway only if it meets the deadline that finish set.
 		isOnTime := slices.ContainsFunc(terminal.lateRequests, func(late lateRequest) bool {
@@ -406,12 +412,16 @@ func (a *Attempt) rankGateways(now time.Time, winner *triedGateway) {
 	if now.Sub(a.startTime) <= a.terminal.hedgeDelay {
 		a.terminal.lastPromptStartTime = getLater(a.terminal.lastPromptStartTime, a.startTime)
 	}
-	a.terminal.recordLatency(now, now.Sub(a.startTime))
+	latency := now.Sub(winner.sendTime)
+	if a.wasRejected { // The wait for the admission would delay the hedges of later payments.
+		a.terminal.recordLatency(now, latency)
+	} else {
+		a.terminal.recordLatency(now, now.Sub(a.startTime))
+	}
 	if now.Sub(a.startTime) <= min(onTimeFactor*a.terminal.hedgeDelay, maxHedgeDelay) {
 		a.terminal.budget.RecordOnTime(now)
 		a.terminal.reserve.RecordOnTime(now)
 	}
-	latency := now.Sub(winner.sendTime)
 	lag := computeLag(latency)
 	for index := range a.tried {
 		switch tried := &a.tried[index]; {

@@ -13,7 +13,8 @@
 //   - After a decline that the void does not settle, the payment goes to the next gateway.
 //   - After the answer that a gateway has forgotten it, it goes to an untried one at once and without budget, to find an archive.
 //
-// The hedge delay is just above the p95 of the client's recent latencies. It starts at 700 ms, and never exceeds 3 s. A
+// The hedge delay is just above the p95 of the client's recent latencies. It starts at 700 ms, and never exceeds 3 s.
+// The latency of a payment that got a 429 counts from its successful request. A
 // gateway is overdue from a request that takes longer until one that does not. An overdue gateway may also answer no
 // later request, and nothing for half of the hedge delay, as after a power loss. All waiting payments then go to two
 // other gateways. So does a payment that has itself waited for half of the hedge delay behind that request. These
@@ -24,7 +25,8 @@
 // A gateway moves to the last rank when it fails, is unavailable, makes an unproven claim, declines a payment that then
 // gets an outcome, or answers clearly later than another. The first gateway also does if it had a payment alone until
 // the hedge, or if its last 16 payments took clearly longer than one that also went to another gateway. In Go, a
-// gateway that answers clearly earlier than the first takes its rank.
+// gateway that answers clearly earlier than the first takes its rank. A gateway that has been delivering and answers 429
+// moves only behind the other such gateways, and to the last rank once another one delivers that payment.
 //
 // # Budget
 //

@@ -180,6 +180,13 @@ func (t *Terminal) demoteGateway(gateway int) {
 	t.moveGateway(gateway, len(t.ranking)-1)
 }
 
+// deferGateway moves a proven gateway behind the other proven ones.
+func (t *Terminal) deferGateway(gateway int) {
+	t.gateways[gateway].isProven = false
+	t.moveGateway(gateway, len(t.ranking)-1)
+	t.promoteGateway(gateway, t.gateways[gateway].isOverdue)
+}
+
 func (t *Terminal) moveGateway(gateway, targetRank int) {
 	rank := slices.Index(t.ranking, int32(gateway))
 	t.ranking = slices.Insert(slices.Delete(t.ranking, rank, rank+1), targetRank, int32(gateway))

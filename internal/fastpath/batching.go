@@ -30,9 +30,9 @@ func (e *Engine) selectBatchEpoch(now time.Time) *Epoch {
 		return closing
 	}
 	if age := now.Sub(open.openedAt); !open.isBatching && (age >= switchDelay || e.voter.IsFrozen(closing.number)) {
-		canStay := age < e.getGracePeriod()/2 && !e.rounds.isStalled && !e.voter.IsFrozen(closing.number) &&
-			closing.number >= e.env.GetPermissions().FirstOwnEpoch && (e.sampleRoute != nil || slices.Contains(closing.batchers, e.config.Self))
-		if open.isBatching = !canStay || !e.isSampleBehind(); open.isBatching {
+		canStay := !e.voter.IsFrozen(closing.number) && closing.number >= e.env.GetPermissions().FirstOwnEpoch
+		awaitsSample := age < e.getGracePeriod()/2 && !e.rounds.isStalled && (e.sampleRoute != nil || slices.Contains(closing.batchers, e.config.Self)) && e.isSampleBehind()
+		if open.isBatching = !canStay || !awaitsSample && !e.isQuorumLate(now); open.isBatching {
 			e.gateway.SetBatchers(open.batchers)
 		}
 	}
@@ -62,7 +62,7 @@ func (e *Engine) sealBatch(now time.Time) {
 		return
 	}
 	limit := e.lanes.ownBudget.CountPayments(now)
-	if limit <= 0 || e.isLanePaused(laneIndex, e.config.Self) {
+	if limit <= 0 || e.isLanePaused(laneIndex, e.config.Self) || e.isBatchEarly(now, epoch, laneIndex) {
 		return
 	}
 	limit = min(limit, e.countCredits(now, laneIndex)) // A lane without credits still seals its empty batches.

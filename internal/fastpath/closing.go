@@ -44,7 +44,7 @@ func (e *Engine) FreezeEpoch() {
 }
 
 func (e *Engine) isGracePeriodOver(now time.Time, progress snow.Progress) bool {
-	timing, age := e.env.GetTiming(), now.Sub(e.epochs[1].openedAt)
+	timing, age := e.env.GetTiming(), now.Sub(e.getGraceStart())
 	if e.rounds.stall.areLanesDown {
 		// Only checkpoints replace the batchers. On fast links, those could end each epoch before the first batch of a new one.
 		return now.Sub(e.epochs[0].openedAt) >= stalledGracePeriod
@@ -92,7 +92,7 @@ func (e *Engine) getGracePeriod() time.Duration {
 }
 
 // GetGracePeriodEnd returns the time at which a settled closing epoch is frozen.
-func (e *Engine) GetGracePeriodEnd() time.Time { return e.epochs[1].openedAt.Add(e.getGracePeriod()) }
+func (e *Engine) GetGracePeriodEnd() time.Time { return e.getGraceStart().Add(e.getGracePeriod()) }
 
 // BuildReport returns every lock in the closing epoch (R7), and the votes that fit the budget. It changes nothing.
 func (e *Engine) BuildReport(now time.Time) checkpoint.Report {

@@ -51,7 +51,10 @@
 // A batcher packs no payment while its lane has more unsettled entries than were settled of it in the last 3 s (window.go).
 // While a tenth of the sample states saturated processors, and outside the condition RoundsFailing, that duration is the time of a
 // decision plus 800 ms. The lanes together can always have 2,048 entries in the rounds. A lane has no limit while its oldest entry is
-// younger than half of the duration, unless most windows were full in the last 3 s.
+// younger than half of the duration, unless processors are saturated or most windows were full in the last 3 s. A full window takes one batch of voids.
+//
+// A batcher seals about 8 batches in the age of the median lane's oldest entry, and at least 4 a second, unless they are full.
+// A lane lags if that age is twice the usual one and 800 ms more, or if it has no credits and twice the entries of both the least window and the median lane.
 //
 // # The end of an epoch
 //
@@ -66,12 +69,14 @@
 // In a large network, a new batcher takes over its lane only then. After the grace period, each validator freezes the
 // closing epoch, which stops its rounds there. The pace adapts as follows (closing.go and stall.go):
 //
+//   - While a quorum needs members that have not applied a, batchers stay and the grace period does not start, for up to 6 s (late_quorum.go).
 //   - While confidences in the closing epoch still change, the grace period extends, up to 4 s. A batch that much later
 //     ones have overtaken does not count.
 //   - If only a coin with divided votes is left, the grace period ends early, because only the checkpoint can settle
 //     that coin. A decided epoch also ends at the first sign of an outage, so that the open one can follow sooner.
 //   - The rounds stall if batches wait and nothing is decided for a timeout, which follows the peerhealth.Condition:
-//     2 s, twice the usual time of a decision, or in an outage that time. They count as stalled throughout the
+//     2 s, twice the usual time of a decision, or in an outage that time. Up to 128 validators it is 2 s while
+//     processors are saturated. They count as stalled throughout the
 //     condition RoundsFailing. Then no round waits, batchers move at once, and checkpoints run back to back and finalize
 //     all payments. In an outage, batchers then pack no second entry of a payment, unless the lane of the first entry
 //     has a batch that at most half of the sample has received.

@@ -51,6 +51,7 @@ type Gateway interface {
 	RecordRoundTimeout()
 	RecordOutage(isOutage bool)
 	SetWindowsFull(areFull bool)
+	SetLaneWindow(laneIndex int, isFull, isLagging bool)
 	IsLaneIdle(laneIndex int) bool
 	HasQueuedPayments() bool
 	Tick(now time.Time, isStalled bool)

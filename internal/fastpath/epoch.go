@@ -22,6 +22,8 @@ type Epoch struct {
 	batchers []protocol.ValidatorIndex
 	lanes    []liveLane
 	openedAt time.Time
+	// graceStartedAt is the latest time at which detectLateQuorum has postponed the end of the previous epoch, or zero.
+	graceStartedAt time.Time
 	// endedAt is the last result of getOpenEpochEnd for a closing epoch.
 	endedAt time.Time
 	// awaitsVoids means that the stalledGracePeriod of a closing epoch starts with the opening of the next one, and not at endedAt.
@@ -114,7 +116,7 @@ func (e *Engine) CompleteAdvance(now time.Time) {
 		e.sampleRoute.Advance(now, e.env.GetHeader().Number)
 	}
 	// With stalled rounds, no vote needs the others to have opened the epoch before its batches arrive.
-	e.epochs[1].isBatching = e.rounds.isStalled
+	e.epochs[1].isBatching = e.rounds.isStalled && !e.isQuorumLate(now)
 	if e.rounds.isStalled && e.env.GetPermissions().CanVote {
 		e.env.DriveCheckpoint(now, e.isGracePeriodOver(now, e.voter.GetProgress()))
 	}

@@ -38,6 +38,7 @@ func (e *Engine) detectFailures(now time.Time) {
 	margin := suspicionMarginTicks * e.env.GetTiming().Tick
 	e.detector.UpdateCondition(now, peerhealth.Timing{ExpectedSince: e.env.GetVotingStartTime(), RefreshInterval: RefreshInterval, Margin: margin})
 	e.gateway.AvoidBatchers(now.Add(margin), e.detector.IsSuspected)
+	e.detectLateQuorum(now)
 	e.detectStalledRounds(now, e.voter.GetProgress())
 	e.detectStoppedLanes(now)
 	if e.sampleRoute != nil {
@@ -68,7 +69,11 @@ func (e *Engine) detectStalledRounds(now time.Time, progress snow.Progress) {
 }
 
 // getStallTimeout falls with the share of suspected members, because a slow round becomes the less likely cause.
+// With a complete sample, a checkpoint needs the same saturated members as a round, and a freeze would only discard their votes.
 func (e *Engine) getStallTimeout() time.Duration {
+	if e.sampleRoute == nil && e.env.HasSaturatedMembers() {
+		return maxStallTimeout
+	}
 	roundDuration := max(e.env.GetTiming().Tick, e.rounds.pacing.interval, e.detector.GetRoundTrip())
 	decisionDuration := time.Duration(e.config.Members.Parameters.Beta) * roundDuration
 	switch e.detector.GetCondition() {

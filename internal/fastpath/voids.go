@@ -19,7 +19,7 @@ func (e *Engine) sealVoidBatch(now time.Time) {
 	if !e.config.VoidBatcher.HasWork() || now.Sub(e.lanes.voidsPackedAt).Abs() < voidBatchInterval || e.selectBatchEpoch(now) == closing {
 		return
 	}
-	if now.Sub(open.openedAt) <= 2*e.getGracePeriod()/3 {
+	if now.Sub(e.getGraceStart()) <= 2*e.getGracePeriod()/3 {
 		e.packVoids(now, closing)
 	}
 	if e.config.VoidBatcher.HasWork() {
@@ -29,7 +29,7 @@ func (e *Engine) sealVoidBatch(now time.Time) {
 
 func (e *Engine) packVoids(now time.Time, epoch *Epoch) {
 	laneIndex := slices.Index(epoch.batchers, e.config.Self)
-	if laneIndex < 0 || !e.canExtendChain(epoch, laneIndex) || e.lanes.ownBudget.CountPayments(now) <= 0 {
+	if laneIndex < 0 || !e.canExtendChain(epoch, laneIndex) || e.lanes.ownBudget.CountPayments(now) <= 0 || !e.hasVoidCredit(now, laneIndex) {
 		return
 	}
 	e.config.VoidBatcher.PackVoids(batcher.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules}, func(_ time.Time, voids []payment.Void) {

@@ -21,6 +21,11 @@ const (
 	minWindowEntryCount = 2048
 	// Receivers accept floodFactor times the least window or the entries of the median lane, and at least floodBatchCount full batches.
 	floodFactor, floodBatchCount = 3, 12
+	// Gateways avoid a lane with lagFactor times the age or the entries of the median lane. A lane counts as full for them below 1/fullCreditDivisor of the least window.
+	lagFactor, fullCreditDivisor = 2, 4
+	// A batcher seals about windowBatchCount batches in the time of a decision, unless they are full, and one in maxBatchInterval.
+	windowBatchCount = 8
+	maxBatchInterval = 250 * time.Millisecond
 )
 
 // windowBatch is a batch with entries. time is that of its arrival while it is unsettled, and then that of its settlement.
@@ -28,6 +33,7 @@ type windowBatch struct {
 	epoch              uint64
 	height, entryCount int
 	time               time.Time
+	hasVoids           bool
 }
 
 func countEntries(batches []windowBatch, isCounted func(windowBatch) bool) (count int) {
@@ -46,11 +52,21 @@ type laneWindow struct {
 	unsettledCount int
 }
 
+// getAge returns the age of the oldest unsettled batch, or 0.
+func (w *laneWindow) getAge(now time.Time) time.Duration {
+	if len(w.unsettled) == 0 {
+		return 0
+	}
+	return now.Sub(w.unsettled[0].time)
+}
+
 // windowState describes all lanes as of the latest tick.
 type windowState struct {
 	lanes []laneWindow
 	// medianCount is the lower median of laneWindow.unsettledCount.
 	medianCount int
+	// medianAge is the upper median of laneWindow.getAge.
+	medianAge time.Duration
 	// areFull means that most of the lanes with recent entries have no credits. fullAt is the latest time of that.
 	areFull bool
 	fullAt  time.Time
@@ -58,7 +74,7 @@ type windowState struct {
 
 func (s *windowState) addBatch(now time.Time, batch *lane.Batch) {
 	if window := &s.lanes[batch.Lane]; len(batch.Payments) > 0 {
-		window.unsettled = append(window.unsettled, windowBatch{epoch: batch.Epoch, height: batch.Height, entryCount: len(batch.Payments), time: now})
+		window.unsettled = append(window.unsettled, windowBatch{epoch: batch.Epoch, height: batch.Height, entryCount: len(batch.Payments), time: now, hasVoids: len(batch.Voids) > 0})
 		window.unsettledCount += len(batch.Payments)
 	}
 }
@@ -66,11 +82,11 @@ func (s *windowState) addBatch(now time.Time, batch *lane.Batch) {
 // updateWindows runs in each tick.
 func (e *Engine) updateWindows(now time.Time) {
 	state, activeCount, fullCount := &e.windows, 0, 0
-	counts := make([]int, 0, lane.MaxLaneCount)
+	counts, ages := make([]int, 0, lane.MaxLaneCount), make([]time.Duration, 0, lane.MaxLaneCount)
 	for laneIndex := range state.lanes {
 		window := &state.lanes[laneIndex]
 		e.settleBatches(now, laneIndex)
-		if counts = append(counts, window.unsettledCount); len(window.unsettled)+len(window.settled) > 0 {
+		if counts, ages = append(counts, window.unsettledCount), append(ages, window.getAge(now)); len(window.unsettled)+len(window.settled) > 0 {
 			activeCount++
 		}
 		if e.countCredits(now, laneIndex) == 0 {
@@ -78,26 +94,47 @@ func (e *Engine) updateWindows(now time.Time) {
 		}
 	}
 	slices.Sort(counts)
+	slices.Sort(ages)
+	state.medianAge = ages[len(ages)/2]
 	if state.medianCount, state.areFull = counts[(len(counts)-1)/2], 2*fullCount > activeCount; state.areFull {
 		state.fullAt = now
 	}
 	e.gateway.SetWindowsFull(state.areFull)
+	e.publishLaneWindows(now, slices.DeleteFunc(ages, func(age time.Duration) bool { return age <= 0 }))
 }
 
-// settleBatches moves the batches of a lane up to the newest one that is decided or applied, or whose batcher has been replaced.
+// publishLaneWindows lets the gateways enforce the windows too, because a faulty batcher packs whatever they forward.
+// busyAges holds the ascending ages of the lanes with unsettled entries.
+func (e *Engine) publishLaneWindows(now time.Time, busyAges []time.Duration) {
+	state := &e.windows
+	var usualAge time.Duration
+	if len(busyAges) > 0 {
+		usualAge = busyAges[(len(busyAges)-1)/2]
+	}
+	for laneIndex := range state.lanes {
+		window, creditCount := &state.lanes[laneIndex], e.countCredits(now, laneIndex)
+		isOverdrawn := creditCount == 0 && len(busyAges) > 1 && window.unsettledCount > lagFactor*max(state.medianCount, state.getMinWindow())
+		isLate := window.getAge(now) > max(lagFactor*usualAge, usualAge+maxQueueDelay)
+		e.gateway.SetLaneWindow(laneIndex, creditCount < state.getMinWindow()/fullCreditDivisor, isOverdrawn || isLate || e.isBatcherWaiting(now, laneIndex))
+	}
+}
+
+// settleBatches moves each batch of a lane that is decided or applied, or whose batcher has been replaced, and those that it has overtaken.
 // An overtaken batch costs the rounds nothing more, and the backlog of a faulty batcher must not stop its successor.
+// A batch of voids can join the closing epoch late, and overtakes no batch of the open one.
 func (e *Engine) settleBatches(now time.Time, laneIndex int) {
 	window, open := &e.windows.lanes[laneIndex], e.epochs[1]
 	window.settled = slices.DeleteFunc(window.settled, func(batch windowBatch) bool { return now.Sub(batch.time).Abs() > maxWindowDuration })
-	settledCount := window.unsettledCount
+	settledCount, settledEpoch := 0, uint64(0)
 	for index, batch := range slices.Backward(window.unsettled) {
-		epoch := e.FindEpoch(batch.epoch)
-		if epoch == nil || e.voter.IsBatchDecided(batch.epoch, laneIndex, batch.height) || open.isBatching && epoch.batchers[laneIndex] != open.batchers[laneIndex] {
-			window.settled = append(window.settled, windowBatch{entryCount: settledCount, time: now})
-			window.unsettled, window.unsettledCount = slices.Delete(window.unsettled, 0, index+1), window.unsettledCount-settledCount
-			return
+		if epoch := e.FindEpoch(batch.epoch); batch.epoch <= settledEpoch || epoch == nil || e.voter.IsBatchDecided(batch.epoch, laneIndex, batch.height) ||
+			open.isBatching && epoch.batchers[laneIndex] != open.batchers[laneIndex] {
+			settledCount, settledEpoch = settledCount+batch.entryCount, max(settledEpoch, batch.epoch)
+			window.unsettled = slices.Delete(window.unsettled, index, index+1)
 		}
-		settledCount -= batch.entryCount
+	}
+	if settledCount > 0 {
+		window.settled, window.unsettledCount = append(window.settled, windowBatch{entryCount: settledCount, time: now}), window.unsettledCount-settledCount
 	}
 }
 
@@ -115,15 +152,28 @@ func (s *windowState) getMinWindow() int { return minWindowEntryCount / len(s.la
 // countCredits returns how many further entries a lane may hold.
 func (e *Engine) countCredits(now time.Time, laneIndex int) int {
 	window, duration := &e.windows.lanes[laneIndex], e.getWindowDuration()
-	// The load of a prompt lane can rise at once, except after full windows, when it would be the whole backlog of the gateways.
-	isPrompt := len(window.unsettled) == 0 || now.Sub(window.unsettled[0].time) < duration/2
-	if isPrompt && now.Sub(e.windows.fullAt) >= maxWindowDuration {
+	// The load of a prompt lane can rise at once, except on saturated processors, and after full windows, when it would be the whole backlog of the gateways.
+	if window.getAge(now) < duration/2 && !e.env.HasSaturatedMembers() && now.Sub(e.windows.fullAt) >= maxWindowDuration {
 		return math.MaxInt
 	}
 	settledCount := countEntries(window.settled, func(batch windowBatch) bool { return now.Sub(batch.time) <= duration })
 	// The least window omits a frozen epoch, because only a decision in the open one can end a stall.
 	votedCount := countEntries(window.unsettled, func(batch windowBatch) bool { return e.FindEpoch(batch.epoch) != nil && !e.voter.IsFrozen(batch.epoch) })
 	return max(settledCount-window.unsettledCount, e.windows.getMinWindow()-votedCount, 0)
+}
+
+// hasVoidCredit reports whether a lane may take a batch of voids. One can exceed the window, so that payments cannot delay a cancellation.
+func (e *Engine) hasVoidCredit(now time.Time, laneIndex int) bool {
+	return e.countCredits(now, laneIndex) > 0 || !slices.ContainsFunc(e.windows.lanes[laneIndex].unsettled, func(batch windowBatch) bool {
+		return batch.hasVoids && e.FindEpoch(batch.epoch) != nil && !e.voter.IsFrozen(batch.epoch)
+	})
+}
+
+// isBatchEarly bounds the unsettled batches of this validator's lane. Each costs a signature and a part of every status,
+// and a validator that has missed some pulls only maxPulledBatches in a round trip. It never delays a batch that shows that the lane runs.
+func (e *Engine) isBatchEarly(now time.Time, epoch *Epoch, laneIndex int) bool {
+	interval := min(e.windows.medianAge/windowBatchCount, maxBatchInterval) - e.env.GetTiming().Tick/2
+	return now.Sub(e.lanes.packedAt) < interval && !e.lanes.wasBatchFull && len(epoch.GetBatches(laneIndex)) > 0 && !e.gateway.IsLaneIdle(laneIndex)
 }
 
 // isLaneFlooded reports whether the batcher of a lane ignores its window. A validator that decides late sees all lanes above their

@@ -68,7 +68,11 @@ func TestWindowIsWhatTheLaneHasSettledInItsDuration(t *testing.T) {
 		f.addDecidedBatch(0, settledCount)
 		f.addUndecidedBatch(f.epochs[1], 0, testMinWindow)
 		f.advanceWindows(0)
-		require.Equal(t, math.MaxInt, f.countCredits(f.Now, 0), "credits while the entries are recent")
+		recentCreditCount := math.MaxInt
+		if hasSaturatedMembers {
+			recentCreditCount = settledCount - testMinWindow
+		}
+		require.Equal(t, recentCreditCount, f.countCredits(f.Now, 0), "credits while the entries are recent")
 		f.advanceWindows(duration)
 		require.Equal(t, settledCount-testMinWindow, f.countCredits(f.Now, 0))
 		f.advanceWindows(time.Millisecond)
@@ -132,4 +136,68 @@ func TestReceiverRejectsOnlyALaneThatIsFarAboveTheOthers(t *testing.T) {
 	f.addUndecidedBatch(f.epochs[1], 2, limit/2)
 	f.addUndecidedBatch(f.epochs[1], 3, limit/2)
 	require.Equal(t, broadcast.Accept, authorizeNextBatch())
+}
+
+// laneWindowRecorder holds the arguments isLagging of SetLaneWindow.
+type laneWindowRecorder struct {
+	Gateway
+	isLagging [validatortest.LaneCount]bool
+}
+
+func (r *laneWindowRecorder) SetLaneWindow(laneIndex int, _, isLagging bool) {
+	r.isLagging[laneIndex] = isLagging
+}
+
+func TestOnlyALaneFarOlderOrFullerThanTheOthersLags(t *testing.T) {
+	f := newFixture(t)
+	recorder := &laneWindowRecorder{Gateway: f.gateway}
+	f.gateway = recorder
+	f.addUndecidedBatch(f.epochs[1], 0, 1)
+	f.advanceWindows(2 * maxWindowDuration)
+	require.Zero(t, recorder.isLagging, "the only busy lane")
+	for laneIndex, entryCount := range map[int]int{1: lagFactor*testMinWindow + 1, 2: lagFactor * testMinWindow, 3: 1} {
+		f.addUndecidedBatch(f.epochs[1], laneIndex, entryCount)
+	}
+	f.advanceWindows(maxWindowDuration)
+	require.Equal(t, [...]bool{true, true, false, false}, recorder.isLagging)
+}
+
+func TestBatcherSealsFewerBatchesWhileDecisionsAreLate(t *testing.T) {
+	f := newFixture(t)
+	open := f.epochs[1]
+	for laneIndex := range validatortest.LaneCount {
+		f.addUndecidedBatch(open, laneIndex, 1)
+	}
+	isEarlyAfter := func(elapsed time.Duration) bool {
+		f.lanes.packedAt = f.Now
+		return f.isBatchEarly(f.Now.Add(elapsed), open, 0)
+	}
+	f.advanceWindows(windowBatchCount * testTiming.Tick)
+	require.False(t, isEarlyAfter(testTiming.Tick))
+	f.advanceWindows(time.Minute)
+	require.True(t, isEarlyAfter(testTiming.Tick))
+	require.False(t, isEarlyAfter(maxBatchInterval))
+	f.lanes.wasBatchFull = true
+	require.False(t, isEarlyAfter(testTiming.Tick))
+}
+
+// KB1902.
+func TestFullWindowTakesOneBatchOfVoids(t *testing.T) {
+	f := newFixture(t)
+	f.addUndecidedBatch(f.epochs[1], 0, testMinWindow)
+	f.advanceWindows(maxWindowDuration)
+	require.True(t, f.hasVoidCredit(f.Now, 0))
+	voids := f.sealNextBatch(0, *f.CreatePayment(1))
+	voids.Voids = make([]lane.Void, 1)
+	f.windows.addBatch(f.Now, voids)
+	require.False(t, f.hasVoidCredit(f.Now, 0))
+}
+
+// KB1902.
+func TestLateBatchOfAnAppliedEpochSettlesNoneOfTheOpenEpoch(t *testing.T) {
+	f := newFixture(t)
+	f.addUndecidedBatch(f.epochs[1], 0, testMinWindow)
+	f.windows.addBatch(f.Now, lane.Seal(f.Members.NetworkID, f.Keyrings[0], lane.Header{Epoch: f.epochs[0].number - 1}, []lane.Payment{*f.CreatePayment(1)}))
+	f.advanceWindows(maxWindowDuration)
+	require.Equal(t, testMinWindow, f.windows.lanes[0].unsettledCount)
 }

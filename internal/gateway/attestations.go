@@ -8,6 +8,7 @@ import (
 	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/payment"
 )
 
 // First requests for attestations wait until one of them is due, and then share one datagram to each attestor.
@@ -32,6 +33,8 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 	for _, waiting := range tracked.requests {
 		switch attested := waiting.attested; {
 		case !waiting.needsAttestations(isCertificateExpected):
+		case tracked.hasOutcome() && !attested.IsRequested() && g.sharesLateRequests(now) && g.locateFinalEntry(tracked):
+			g.unasked, g.areRequestsDue = append(g.unasked, unaskedCollection{tracked, attested}), true
 		case tracked.hasOutcome():
 			g.collector.RequestAfterOutcome(now, attested, tracked.getSubject(), g.congestion.isActive(now))
 		case !attested.IsRequested():
@@ -45,6 +48,25 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 			g.collector.WidenRequest(attested, tracked.candidate)
 		}
 	}
+}
+
+// sharesLateRequests reports whether a first request after the outcome costs the attestors only what one ahead of it does: the name
+// of an entry in a message of the next tick. Most waits are late in a congestion, and the attestors can be saturated before this gateway is.
+func (g *Gateway) sharesLateRequests(now time.Time) bool {
+	return g.controller.IsOverloaded || g.congestion.wereLanesFull(now) || g.router.areCreditsScarce()
+}
+
+// locateFinalEntry sets route.location to the entry of a final payment, and reports whether it did. Attestors can have dropped a frozen epoch.
+func (g *Gateway) locateFinalEntry(tracked *trackedPayment) (isFound bool) {
+	epoch := tracked.outcome.Epoch
+	if tracked.outcome.Status != payment.StatusFinal || epoch <= g.config.Ledger.GetHeader().Number {
+		return false
+	}
+	location := attestation.EntryLocation(g.findFinalEntry(tracked))
+	if isFound = location.Epoch == epoch && !g.config.Voter.IsFrozen(epoch); isFound {
+		tracked.route.location = location
+	}
+	return isFound
 }
 
 // RecordOutage tells whether an outage stalls the rounds.

@@ -20,8 +20,8 @@ func (g *Gateway) observePayment(now time.Time, submission *Submission) {
 		g.sendSpendProof(tracked, submission)
 	}
 	g.addRequest(now, tracked, submission)
-	// A late wait does not wait for a tick as well, except in an overload. Most waits are late then, and a tick's requests share their datagrams.
-	if tracked.hasOutcome() && !g.controller.IsOverloaded {
+	// A late wait does not wait for a tick as well, except in a congestion.
+	if tracked.hasOutcome() && !g.sharesLateRequests(now) {
 		g.requestAttestations(now, tracked)
 		g.config.Certifier.SendRequests()
 		if tracked.ticket != nil && tracked.ticket.IsComplete() {

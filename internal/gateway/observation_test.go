@@ -58,7 +58,7 @@ func TestLateObservationWaitsForATickInAnOverload(t *testing.T) {
 	f.observeUnsigned(observed, time.Second)
 	require.Empty(t, f.TakeRecipients(wire.KindAttestationRequest))
 	f.runFor(validatortest.TickInterval)
-	require.Equal(t, firstAttestors, f.TakeRecipients(wire.KindAttestationRequest))
+	require.Equal(t, firstAttestors, f.TakeRecipients(wire.KindEntryAttestationRequest))
 	f.expectAttestedReply(observed)
 }
 

@@ -73,10 +73,18 @@ type laneHealth struct {
 	lastBatch      int // router.batchCount at the lane's latest batch
 	batchTick      int // Gateway.tickCount at that batch
 	arrival        laneArrival
+	// isFull and isLagging are the latest arguments of SetLaneWindow.
+	isFull, isLagging bool
 }
 
-// compareMarks orders lanes by the remaining time of their marks. That of a pause only breaks ties, because a slow lane still delivers.
+// compareMarks puts lagging lanes last, and orders the others by the remaining time of their marks. That of a pause only breaks ties, because a slow lane still delivers.
 func (h *laneHealth) compareMarks(now time.Time, other *laneHealth) int {
+	switch {
+	case h.isLagging && !other.isLagging:
+		return 1
+	case other.isLagging && !h.isLagging:
+		return -1
+	}
 	compareEnds := func(first, second time.Time) int { return cmp.Compare(max(first.Sub(now), 0), max(second.Sub(now), 0)) }
 	return cmp.Or(compareEnds(h.avoidedUntil, other.avoidedUntil), compareEnds(h.pausedAt.Add(pausedLaneTime), other.pausedAt.Add(pausedLaneTime)))
 }
@@ -115,6 +123,22 @@ func (g *Gateway) RecordBatch(laneIndex int) {
 func (g *Gateway) RecordImpairment(now time.Time, laneIndex int) {
 	g.router.avoidLane(laneIndex, now.Add(impairedTime))
 	g.router.lanes[laneIndex].impairedAt = now
+}
+
+// SetLaneWindow tells whether a lane has few credits left, and whether its unsettled entries are far more or far older than those of the others.
+func (g *Gateway) SetLaneWindow(laneIndex int, isFull, isLagging bool) {
+	g.router.lanes[laneIndex].isFull, g.router.lanes[laneIndex].isLagging = isFull, isLagging
+}
+
+// areCreditsScarce reports whether over a third of the lanes are full. A second entry then takes the credit of another payment.
+func (r *router) areCreditsScarce() bool {
+	fullCount := 0
+	for index := range r.lanes {
+		if r.lanes[index].isFull {
+			fullCount++
+		}
+	}
+	return 3*fullCount > len(r.lanes)
 }
 
 // SetVerificationDelay tells the gateway for how long the oldest received batch has waited for its verification,
@@ -188,7 +212,7 @@ func (r *router) avoidLane(laneIndex int, until time.Time) {
 }
 
 // chooseLane is router.chooseLane, unless the payment has a sequencer. All gateways must then agree, so it returns
-// the first untried lane from the sequencer on, and skips only the unresponsive lanes, which they all see.
+// the first untried lane from the sequencer on, and skips only the unresponsive and the lagging lanes, which they all see.
 func (g *Gateway) chooseLane(now time.Time, candidate *lane.Payment, triedLanes uint64) int {
 	sequencer := g.chains.FindSequencer(candidate)
 	if sequencer == payerchain.NoLane {
@@ -196,7 +220,7 @@ func (g *Gateway) chooseLane(now time.Time, candidate *lane.Payment, triedLanes 
 	}
 	for step := range g.router.lanes {
 		laneIndex := (sequencer + step) % len(g.router.lanes)
-		if triedLanes&(1<<laneIndex) == 0 && !g.router.isSilent(laneIndex) {
+		if triedLanes&(1<<laneIndex) == 0 && !g.router.isSilent(laneIndex) && !g.router.lanes[laneIndex].isLagging {
 			return laneIndex
 		}
 	}

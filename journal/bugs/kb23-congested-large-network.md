@@ -106,6 +106,20 @@ A model tester found the collapse with 20 simulated validators: a silent fifth, 
 
 **Tests.** `TestSlowHostsRecoverFromAPartition`, `TestBatcherWaitsForItsUnsettledEntriesAtAnySizeAndInAStall`, `TestFullWindowsLimitTheAdmissionBehindAnyNumberOfEntries`. Expected failure: `TestSlowHostsAlwaysRecoverInThePromisedTime`.
 
+## Further bounds
+
+Timelines of each second and traces of the late payments showed these loops. No message and no safety rule changes.
+
+| Measured | Bound |
+|---|---|
+| All payments stopped while a slow validator executed a checkpoint | [KB1900](kb1900-late-quorum.md) |
+| A lying batcher's lane held 4,244 entries in a cut, against about 450 in an honest one. Its prompt entries kept the admission open, while gateways marked the honest lanes for their full windows | Gateways avoid a lane that is far fuller or older than the others, and do not mark a lane without credits |
+| Liars packed each repeated forward at a further coin, and 35 to 45% of the entries were duplicates | With scarce credits a forward is repeated once, and a retry takes one lane |
+| After a cut, the lanes of the fastest batchers stayed undecided for 5 s. By reading, slow validators pull 8 batches in a round trip, and those batchers sealed up to 40 a second | A batcher seals about 8 batches in the time of a decision, unless they are full |
+| A prompt lane had unlimited credits on saturated processors too | Only without saturation |
+| Terminals ranked silent gateways first | [KB1901](kb1901-overload-ranks-silent-gateways-first.md) |
+| Voids and late waits | [KB1902](kb1902-voids-and-windows.md), [KB1903](kb1903-late-waits.md) |
+
 ## Cost without a fault
 
 Three alternating runs of `voltra-lab bench --validators 5 --rate 15000 --seconds 10 --warm-up 3s --timeout 5s`, on 32 idle cores, show no cost of the windows and the other fixes up to 56af4a96. Every payment was final.

@@ -50,6 +50,8 @@ export class Attempt<T> {
   #overloadGapMillis = 0;
   /** That answer was HTTP 429. */
   #isOverloaded = false;
+  /** The gateways that have answered HTTP 429. */
+  readonly #rejectingGateways = new Set<string>();
   #lastHedgeMillis = 0;
   /** The gateway that had the payment alone until the first hedge. */
   #soleGateway: string | undefined;
@@ -185,10 +187,14 @@ export class Attempt<T> {
     if (answer.kind === "verified") {
       ranking.recordOutcome(gateway, sendMillis, now);
       if (gateway !== this.#suspectGateway) ranking.promoteGateway(gateway, sendMillis < this.#lastHedgeMillis);
-      if (!this.#verdict) this.#finishAttempt(answer, now, now - sendMillis);
+      if (!this.#verdict) this.#finishAttempt(answer, gateway, now, now - sendMillis);
     } else {
       const isEarlyPending = answer.kind === "pending" && now - sendMillis < waitMillis / 2;
-      if (answer.kind !== "pending" || isEarlyPending) ranking.demoteGateway(gateway);
+      const isRejected = answer.kind === "unavailable" && answer.isOverloaded;
+      if (isRejected) this.#rejectingGateways.add(gateway);
+      // In an overload all running gateways answer 429, and their demotion would give the first ranks to the silent ones.
+      if (isRejected && ranking.isProven(gateway)) ranking.deferGateway(gateway);
+      else if (answer.kind !== "pending" || isEarlyPending) ranking.demoteGateway(gateway);
       if (answer.isForgotten) this.#forgottenCount++;
       this.#detail = `gateway ${gateway}: ${answer.detail}`;
       this.#retryMillis.set(gateway, now + Math.min(Math.max(answer.retryAfterMillis ?? 0, RETRY_DELAY_MILLIS), 2000));
@@ -203,17 +209,18 @@ export class Attempt<T> {
   }
 
   /** Shortens the timeouts of the other requests, so that a slow gateway fails. */
-  #finishAttempt(verdict: Verdict<T>, now: number, latencyMillis: number): void {
+  #finishAttempt(verdict: Verdict<T>, winner: string, now: number, latencyMillis: number): void {
     this.#verdict = verdict;
     const { ranking, payer, paymentId } = this.#options;
     ranking.deleteCharges(paymentId);
     ranking.overload.recordVerified(payer, now);
-    ranking.recordLatency(now - this.#startMillis);
+    ranking.recordLatency(now - this.#startMillis, this.#rejectingGateways.size > 0 ? latencyMillis : undefined);
     // A gateway that withholds the payment learns the outcome as early as the one that submits it, so the time of its answer is no evidence.
     const [best, second = ""] = ranking.gateways;
     const [first] = this.#retryMillis.keys();
     const isWithholding = ranking.detectWithholding(first!, this.#retryMillis.size === 1, now - this.#startMillis);
     if (isWithholding || (best === this.#soleGateway && this.#retryMillis.size > 1 && ranking.isProven(second))) ranking.demoteGateway((this.#suspectGateway = best!));
+    for (const gateway of this.#rejectingGateways) if (gateway !== winner && !this.#inFlight.has(gateway)) ranking.demoteGateway(gateway);
     const lagMillis = computeLagMillis(latencyMillis);
     for (const request of this.#inFlight.values()) {
       clearTimeout(request.timer);

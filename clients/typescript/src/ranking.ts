@@ -151,14 +151,15 @@ export class Ranking {
     return Math.min(Math.max(delayMillis, 50), MAX_HEDGE_DELAY_MILLIS);
   }
 
-  recordLatency(latencyMillis: number): void {
+  /** admittedMillis omits a wait for the admission, which would delay the hedges of later payments. */
+  recordLatency(latencyMillis: number, admittedMillis = latencyMillis): void {
     if (latencyMillis <= Math.min(ON_TIME_FACTOR * this.getHedgeDelayMillis(), MAX_HEDGE_DELAY_MILLIS)) {
       this.#addCredit(ON_TIME_CREDIT);
       this.#reserveBalance = Math.min(this.#reserveBalance + ON_TIME_CREDIT, MAX_REQUEST_BALANCE);
     }
     this.#lastVerifiedMillis = performance.now();
     if (latencyMillis <= this.getHedgeDelayMillis()) this.#lastPromptStartMillis = Math.max(this.#lastPromptStartMillis, this.#lastVerifiedMillis - latencyMillis);
-    if (this.#latencies.push(latencyMillis) > LATENCY_WINDOW_SIZE) this.#latencies.shift();
+    if (this.#latencies.push(admittedMillis) > LATENCY_WINDOW_SIZE) this.#latencies.shift();
   }
 
   recordRequest(gateway: string, sendMillis: number): void {
@@ -221,6 +222,11 @@ export class Ranking {
 
   isProven(gateway: string): boolean {
     return this.#proven.has(gateway);
+  }
+
+  /** Moves a proven gateway behind the other proven ones. */
+  deferGateway(gateway: string): void {
+    this.#moveGateway(gateway, this.#proven.size - 1);
   }
 
   demoteGateway(gateway: string): void {

@@ -22,6 +22,7 @@ export class Attempt {
     #nextSendMillis = 0;
     #overloadGapMillis = 0;
     #isOverloaded = false;
+    #rejectingGateways = new Set();
     #lastHedgeMillis = 0;
     #soleGateway;
     #suspectGateway;
@@ -159,11 +160,16 @@ export class Attempt {
             if (gateway !== this.#suspectGateway)
                 ranking.promoteGateway(gateway, sendMillis < this.#lastHedgeMillis);
             if (!this.#verdict)
-                this.#finishAttempt(answer, now, now - sendMillis);
+                this.#finishAttempt(answer, gateway, now, now - sendMillis);
         }
         else {
             const isEarlyPending = answer.kind === "pending" && now - sendMillis < waitMillis / 2;
-            if (answer.kind !== "pending" || isEarlyPending)
+            const isRejected = answer.kind === "unavailable" && answer.isOverloaded;
+            if (isRejected)
+                this.#rejectingGateways.add(gateway);
+            if (isRejected && ranking.isProven(gateway))
+                ranking.deferGateway(gateway);
+            else if (answer.kind !== "pending" || isEarlyPending)
                 ranking.demoteGateway(gateway);
             if (answer.isForgotten)
                 this.#forgottenCount++;
@@ -179,17 +185,20 @@ export class Attempt {
         }
         this.#wake();
     }
-    #finishAttempt(verdict, now, latencyMillis) {
+    #finishAttempt(verdict, winner, now, latencyMillis) {
         this.#verdict = verdict;
         const { ranking, payer, paymentId } = this.#options;
         ranking.deleteCharges(paymentId);
         ranking.overload.recordVerified(payer, now);
-        ranking.recordLatency(now - this.#startMillis);
+        ranking.recordLatency(now - this.#startMillis, this.#rejectingGateways.size > 0 ? latencyMillis : undefined);
         const [best, second = ""] = ranking.gateways;
         const [first] = this.#retryMillis.keys();
         const isWithholding = ranking.detectWithholding(first, this.#retryMillis.size === 1, now - this.#startMillis);
         if (isWithholding || (best === this.#soleGateway && this.#retryMillis.size > 1 && ranking.isProven(second)))
             ranking.demoteGateway((this.#suspectGateway = best));
+        for (const gateway of this.#rejectingGateways)
+            if (gateway !== winner && !this.#inFlight.has(gateway))
+                ranking.demoteGateway(gateway);
         const lagMillis = computeLagMillis(latencyMillis);
         for (const request of this.#inFlight.values()) {
             clearTimeout(request.timer);

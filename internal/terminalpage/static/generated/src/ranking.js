@@ -117,7 +117,7 @@ export class Ranking {
         const delayMillis = Math.min(P95_FACTOR * sorted[Math.floor(sorted.length * 0.95)], MAX_MEDIAN_FACTOR * newest[MIN_LATENCY_COUNT / 2]);
         return Math.min(Math.max(delayMillis, 50), MAX_HEDGE_DELAY_MILLIS);
     }
-    recordLatency(latencyMillis) {
+    recordLatency(latencyMillis, admittedMillis = latencyMillis) {
         if (latencyMillis <= Math.min(ON_TIME_FACTOR * this.getHedgeDelayMillis(), MAX_HEDGE_DELAY_MILLIS)) {
             this.#addCredit(ON_TIME_CREDIT);
             this.#reserveBalance = Math.min(this.#reserveBalance + ON_TIME_CREDIT, MAX_REQUEST_BALANCE);
@@ -125,7 +125,7 @@ export class Ranking {
         this.#lastVerifiedMillis = performance.now();
         if (latencyMillis <= this.getHedgeDelayMillis())
             this.#lastPromptStartMillis = Math.max(this.#lastPromptStartMillis, this.#lastVerifiedMillis - latencyMillis);
-        if (this.#latencies.push(latencyMillis) > LATENCY_WINDOW_SIZE)
+        if (this.#latencies.push(admittedMillis) > LATENCY_WINDOW_SIZE)
             this.#latencies.shift();
     }
     recordRequest(gateway, sendMillis) {
@@ -181,6 +181,9 @@ export class Ranking {
     }
     isProven(gateway) {
         return this.#proven.has(gateway);
+    }
+    deferGateway(gateway) {
+        this.#moveGateway(gateway, this.#proven.size - 1);
     }
     demoteGateway(gateway) {
         this.#moveGateway(gateway, this.gateways.length);
