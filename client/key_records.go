@@ -157,10 +157,11 @@ func (w *Wallet) resumeKeyRecord(ctx context.Context, request payment.Request, s
 
 // isLatestRecord reports whether no account can have replaced the record of result. A recovery account that it names must have made no payment,
 // and the one that has paid for it no other: even an earlier payment can have named a successor, which R26 applies two epochs later.
+// Only a current checkpoint shows that, because result can be of any age.
 func (w *Wallet) isLatestRecord(ctx context.Context, assignment keyAssignment, result *Result) bool {
 	c := w.config.Client
 	if assignment.recordType != payment.RecordSigner {
-		if recovery, err := c.readAccountOrAbsence(ctx, assignment.key, result.Epoch); err != nil || recovery.NextSequence != 0 {
+		if recovery, err := c.readAccountOrAbsence(ctx, assignment.key, result.Epoch); err != nil || recovery.NextSequence != 0 || recovery.IsVerified && !recovery.hasCurrentCheckpoint {
 			return false
 		}
 	}
@@ -172,7 +173,7 @@ func (w *Wallet) isLatestRecord(ctx context.Context, assignment keyAssignment, r
 		return false
 	}
 	payer, err := c.readExistingAccount(ctx, w.GetAddress(), proof.Epoch)
-	return err == nil && payer.NextSequence == 1 && w.isLastSuccessor(ctx, assignment, proof.Epoch)
+	return err == nil && payer.NextSequence == 1 && payer.hasCurrentCheckpoint && w.isLastSuccessor(ctx, assignment, proof.Epoch)
 }
 
 // isLastSuccessor reports whether the predecessor of the wallet's account has named no further one, given that the account had the authority in epoch.

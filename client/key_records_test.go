@@ -196,3 +196,16 @@ func TestRecoveryAccountIsReportedAsSetWithoutItsFunds(t *testing.T) {
 		})
 	})
 }
+
+// KB2024. The gateway proves the recovery account only in a checkpoint from before its second payment.
+func TestOldCheckpointReportsNoReplacedKey(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		require.NoError(t, f.replaceKey())
+		oldNumber := f.getCertifiedNumber()
+		f.runWallet("other", time.Minute, nil, func(wallet *Wallet) {
+			requireValue(wallet.ReplaceKey(limitTime(t, time.Minute), f.reserve.Operator, payment.NewKey([32]byte{9}).GetAddress()))
+		})
+		time.Sleep(time.Minute)
+		require.ErrorIs(t, f.replaceKey(routeRequests("/proof", f.serveReplay(oldNumber), f.serveGateway)), ErrKeyRecorded)
+	})
+}

@@ -16,7 +16,8 @@ func TestVouchersExplainOnlyTheirCapturesAfterAForgottenExtension(t *testing.T) 
 		for _, isApplied := range []bool{false, true} {
 			runWithReserve(t, func(t *testing.T, f *reserveFixture) {
 				deadline := time.Now().Add(testTerm)
-				f.requireReserve("old", 2000, 5*time.Minute)
+				f.requireReserve("old", 2100, 5*time.Minute)
+				f.captureFares("journal", []Fare{f.takeFare("old", 100)}) // It creates the register, whose absence has no proof.
 				fare := f.takeFare("old", 300)
 				_, err := f.openReserve("old", 1700, deadline, f.losePayments(payment.KindLock, isApplied))
 				require.Error(t, err)
@@ -33,6 +34,23 @@ func TestVouchersExplainOnlyTheirCapturesAfterAForgottenExtension(t *testing.T) 
 			})
 		}
 	}
+}
+
+// KB2023. The account has the capture before the extension, so that must not explain a payment after it.
+func TestOmittedRegisterExplainsNoLockOfAnotherFile(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		deadline := time.Now().Add(testTerm)
+		f.requireReserve("old", 2000, 5*time.Minute)
+		require.Equal(t, "captured 300", f.captureFares("journal", []Fare{f.takeFare("old", 300)}))
+		time.Sleep(10 * time.Second)
+		register := payment.ComputeRegisterAddress(f.reserve.ComputeAddress(), 0)
+		_, err := f.openReserve("old", 1400, deadline, routeRequests(register.String(), f.serveAbsence(f.serveGateway), f.losePayments(payment.KindLock, false)))
+		require.Error(t, err)
+		f.exceedRetention()
+		requireValue(f.openReserve("new", 1700, deadline))
+		_, err = f.openReserve("old", 1700, deadline)
+		require.ErrorIs(t, err, ErrReserveLocked)
+	})
 }
 
 // KB2007

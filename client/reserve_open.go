@@ -138,7 +138,7 @@ func (o *reserveOpening) runStep(ctx context.Context, previous endedPayment) (en
 
 func (o *reserveOpening) readEvidence(ctx context.Context, previous endedPayment) (evidence *reserveEvidence, err error) {
 	c, address, minCheckpoint := o.client, o.state.Reserve.ComputeAddress(), max(previous.epoch, o.state.Checkpoint.Number)
-	indexes := o.state.listRegisters(o.checksUnusedNumbers)
+	indexes, usedIndexes := o.state.listRegisters(o.checksUnusedNumbers), o.state.listRegisters(false)
 	registers := make([]Account, len(indexes))
 	reads, readContext := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentRegisterReads)
@@ -166,7 +166,7 @@ func (o *reserveOpening) readEvidence(ctx context.Context, previous endedPayment
 	}
 	evidence.hasOlderRegister = slices.ContainsFunc(registers, func(register Account) bool {
 		return register.IsVerified && register.Checkpoint.Number < evidence.account.Checkpoint.Number
-	})
+	}) || slices.ContainsFunc(usedIndexes, func(index int) bool { return !registers[slices.Index(indexes, index)].IsVerified })
 	readRegister := c.readAccountOrAbsence // A reserve can be released without a lock.
 	if o.state.Deadline > 0 || o.state.Lock != nil && o.state.Lock.Reference == previous.reference && previous.status.IsPaid() {
 		readRegister = c.readExistingAccount

@@ -88,7 +88,7 @@ type pendingLock struct {
 // their captures. The deadline is read after it, so it reflects each lock that the next sequence counts.
 type reserveEvidence struct {
 	registers map[int]uint64
-	// hasOlderRegister means that account can hold a capture that registers lacks.
+	// hasOlderRegister means that account can hold a capture that registers lacks: one is of an earlier checkpoint, or has vouchers and no proof.
 	hasOlderRegister bool
 	account          Account
 	deadline         uint64

@@ -1,4 +1,5 @@
 // Recovery accounts and replaced keys. client/key_records.go does the same, and docs/formats/reserve.md has the bytes.
+import type { Account } from "./account.js";
 import { decodeAddress, encodeAddress } from "./address.js";
 import { computeHash, concatenateBytes, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
 import { type CertifiedCall, TRANSFER_EPOCH_SECONDS, TRANSFER_LIFETIME_SECONDS } from "./certified_call.js";
@@ -65,11 +66,13 @@ async function sendTransfer(call: CertifiedCall, wallet: Wallet, request: Paymen
  * paid for it no other: even an earlier payment can have named a successor, which R26 applies two epochs later. payerRecord names the payer as a successor.
  */
 async function isLatestRecord(call: CertifiedCall, wallet: Wallet, type: number, key: string, payerRecord: string, { paymentId, epoch }: Result): Promise<boolean> {
-  if (type !== KEY_RECORD_TYPES.signer && (await call.readAccountOrAbsence(key, epoch)).nextSequence !== 0n) return false;
+  // The result can be of any age, so only a current checkpoint counts.
+  const hasSequence = (account: Account, sequence: bigint) => account.nextSequence === sequence && (!account.isVerified || account.hasCurrentCheckpoint === true);
+  if (type !== KEY_RECORD_TYPES.signer && !hasSequence(await call.readAccountOrAbsence(key, epoch), 0n)) return false;
   if (type === KEY_RECORD_TYPES.firstRecovery) return true;
   const { ranking, networkCheck, updater } = call.context;
   const verdict = await runWithTimeout(DEFAULT_TIMEOUT_MILLIS, call.signal, (signal) => queryReceipt(ranking.gateways, networkCheck, updater, paymentId, signal));
-  if (!("receipt" in verdict) || BigInt(verdict.receipt.sequence!) !== 0n || (await call.readExistingAccount(wallet.address, verdict.receipt.epoch)).nextSequence !== 1n) return false;
+  if (!("receipt" in verdict) || BigInt(verdict.receipt.sequence!) !== 0n || !hasSequence(await call.readExistingAccount(wallet.address, verdict.receipt.epoch), 1n)) return false;
   // The payer's predecessor, if there is one, can name a second successor in the epoch after that record.
   const { index } = await call.readAccountOrAbsence(payerRecord, verdict.receipt.epoch);
   return index === undefined || index < (await call.readHeader(verdict.receipt.epoch - 3)).accountCount;

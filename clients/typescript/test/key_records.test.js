@@ -26,7 +26,7 @@ async function openRecoveryWallet(context, mode) {
       gateway.deniedAddress = undefined;
       return proveAccounts(accounts)({ pathname: "" });
     }
-    if (request.method === "GET") return url.pathname.endsWith("/proof") ? proveAccounts(accounts)(url) : { balance: "1000", next_sequence: "0" };
+    if (request.method === "GET") return url.pathname.endsWith("/proof") ? (gateway.replay ?? proveAccounts(accounts))(url) : { balance: "1000", next_sequence: "0" };
     const body = await json(request);
     const signed = voltra.parsePayment(JSON.stringify({ signature: "00".repeat(64), ...(body.payment ?? body) }));
     const id = await voltra.computePaymentId(network.id, signed);
@@ -65,6 +65,14 @@ test("KB1982: a false absence of a record reports no replaced key", async (conte
   gateway.deniedAddress = accounts[2][0];
   await assert.rejects(wallet.replaceKey(account.address, successor.publicKey), voltra.KeyRecordedError);
   assert.equal(gateway.deniedAddress, undefined);
+});
+
+test("KB2024: an old checkpoint reports no replaced key", async (context) => {
+  const { gateway, wallet, accounts } = await openRecoveryWallet(context, "correct");
+  await wallet.replaceKey(account.address, successor.publicKey);
+  gateway.replay = proveAccounts(accounts);
+  context.mock.timers.tick(60_000);
+  await assert.rejects(wallet.replaceKey(account.address, successor.publicKey), voltra.KeyRecordedError);
 });
 
 test("KB1825: a repeated replacement fails after a later payment of the recovery account", async (context) => {

@@ -44,6 +44,20 @@ test("KB2004: an uncaptured voucher explains no lock of another storage", async 
   }
 });
 
+test("KB2023: no capture counts toward a lock while the register of a voucher has no proof", async (context) => {
+  const [ledger, storage] = [await startLedger(context), createStorage()];
+  const wallet = await ledger.openStorage(storage);
+  await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS);
+  const fares = [await takeFare(wallet, 100n), await takeFare(wallet, 100n)];
+  for (const [hourCount, expected] of [[2, undefined], [3, true]]) {
+    let lock;
+    ledger.beforeLock = () => ({ lock } = JSON.parse(storage.lines.at(-1)));
+    await ledger.fundReserve(wallet, 1000n, hourCount * HOUR_SECONDS);
+    assert.equal(lock.counts_captures, expected);
+    await ledger.captureFares([fares[0]]);
+  }
+});
+
 test("KB2007: the largest fare, which can create the operator's account, is sent first", async (context) => {
   const [ledger, journal] = [await startLedger(context), createStorage()];
   const [reserveWallet, fares] = [await ledger.openStorage(), []];

@@ -74,13 +74,14 @@ export class ReserveOpening {
   async #readEvidence(previous: EndedPayment): Promise<ReserveEvidence> {
     const [{ call, store: { address } }, state, registers] = [this, this.store.getState(), new Map<number, bigint>()];
     const [firstCheckpoint, indexes] = [Math.max(previous.epoch ?? 0, state.checkpoint.number), listRegisters(state, this.#checksUnusedNumbers).values()];
+    const usedIndexes = listRegisters(state, false);
     let [minCheckpoint, oldestCheckpoint] = [firstCheckpoint, Infinity];
     await Promise.all(Array.from({ length: MAX_CONCURRENT_REGISTER_READS }, async () => {
       for (const index of indexes) {
         const { nextSequence, checkpoint } = await call.readAccount(await computeRegisterAddress(address, index), firstCheckpoint);
         registers.set(index, nextSequence);
         minCheckpoint = Math.max(minCheckpoint, checkpoint?.number ?? 0);
-        oldestCheckpoint = Math.min(oldestCheckpoint, checkpoint?.number ?? Infinity);
+        oldestCheckpoint = Math.min(oldestCheckpoint, checkpoint?.number ?? (usedIndexes.includes(index) ? 0 : Infinity)); // An absence has no proof.
       }
     }));
     // After a forgotten deposit, the absence of the account shows that it has not applied.

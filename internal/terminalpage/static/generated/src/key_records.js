@@ -42,13 +42,14 @@ async function sendTransfer(call, wallet, request, timeoutMillis = Infinity) {
     return wallet.sendPayment({ ...request, lastEpoch: await call.computeLastEpoch(TRANSFER_EPOCH_SECONDS) }, { ...call.options, timeoutMillis });
 }
 async function isLatestRecord(call, wallet, type, key, payerRecord, { paymentId, epoch }) {
-    if (type !== KEY_RECORD_TYPES.signer && (await call.readAccountOrAbsence(key, epoch)).nextSequence !== 0n)
+    const hasSequence = (account, sequence) => account.nextSequence === sequence && (!account.isVerified || account.hasCurrentCheckpoint === true);
+    if (type !== KEY_RECORD_TYPES.signer && !hasSequence(await call.readAccountOrAbsence(key, epoch), 0n))
         return false;
     if (type === KEY_RECORD_TYPES.firstRecovery)
         return true;
     const { ranking, networkCheck, updater } = call.context;
     const verdict = await runWithTimeout(DEFAULT_TIMEOUT_MILLIS, call.signal, (signal) => queryReceipt(ranking.gateways, networkCheck, updater, paymentId, signal));
-    if (!("receipt" in verdict) || BigInt(verdict.receipt.sequence) !== 0n || (await call.readExistingAccount(wallet.address, verdict.receipt.epoch)).nextSequence !== 1n)
+    if (!("receipt" in verdict) || BigInt(verdict.receipt.sequence) !== 0n || !hasSequence(await call.readExistingAccount(wallet.address, verdict.receipt.epoch), 1n))
         return false;
     const { index } = await call.readAccountOrAbsence(payerRecord, verdict.receipt.epoch);
     return index === undefined || index < (await call.readHeader(verdict.receipt.epoch - 3)).accountCount;

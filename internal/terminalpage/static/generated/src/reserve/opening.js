@@ -59,13 +59,14 @@ export class ReserveOpening {
     async #readEvidence(previous) {
         const [{ call, store: { address } }, state, registers] = [this, this.store.getState(), new Map()];
         const [firstCheckpoint, indexes] = [Math.max(previous.epoch ?? 0, state.checkpoint.number), listRegisters(state, this.#checksUnusedNumbers).values()];
+        const usedIndexes = listRegisters(state, false);
         let [minCheckpoint, oldestCheckpoint] = [firstCheckpoint, Infinity];
         await Promise.all(Array.from({ length: MAX_CONCURRENT_REGISTER_READS }, async () => {
             for (const index of indexes) {
                 const { nextSequence, checkpoint } = await call.readAccount(await computeRegisterAddress(address, index), firstCheckpoint);
                 registers.set(index, nextSequence);
                 minCheckpoint = Math.max(minCheckpoint, checkpoint?.number ?? 0);
-                oldestCheckpoint = Math.min(oldestCheckpoint, checkpoint?.number ?? Infinity);
+                oldestCheckpoint = Math.min(oldestCheckpoint, checkpoint?.number ?? (usedIndexes.includes(index) ? 0 : Infinity));
             }
         }));
         const accountRead = state.checkpoint.number > 0 || previous.status === "paid" ? "readExistingAccount" : previous.epoch ? "readAccountOrAbsence" : "readAccount";
