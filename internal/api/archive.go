@@ -144,7 +144,7 @@ func queryArchive[T any](s *Server, query func(*archive.Archive) (T, error)) (*b
 		return nil, newProblem(http.StatusNotFound, statement.CodeNotCovered, "%v", err)
 	case errors.Is(err, archive.ErrCursor):
 		return nil, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
-	case errors.Is(err, archive.ErrLoading), errors.Is(err, archive.ErrFailed):
+	case errors.Is(err, archive.ErrLoading), errors.Is(err, archive.ErrUncompared), errors.Is(err, archive.ErrFailed):
 		return nil, newArchiveUnavailableProblem(err)
 	}
 	s.config.Logger.Error("an archive query failed", "error", err)

@@ -55,7 +55,9 @@ var defaultFileSizes = fileSizes{segmentBytes: 16 << 30, flushEntryCount: 2 << 2
 // Errors of queries, besides statement.ErrNotCovered.
 var (
 	ErrLoading = errors.New("the archive is loading its accounts")
-	ErrCursor  = errors.New("the cursor is not one that this query returned")
+	// ErrUncompared withholds checkpoints that can be of a discarded history.
+	ErrUncompared = errors.New("the archive has not compared those checkpoints with the history of its validator yet")
+	ErrCursor     = errors.New("the cursor is not one that this query returned")
 )
 
 // Options configures an Archive.

@@ -93,6 +93,13 @@ func (a *testArchive) archiveThrough(t testing.TB, number uint64) {
 	require.NoError(t, a.CatchUp(t.Context(), &chainSource{chain: a.chain, storedNumber: number}))
 }
 
+// confirmHistory stands for a validator and peers that have the history of the archive.
+func (a *testArchive) confirmHistory() {
+	for _, archived := range a.view.Load().spans {
+		a.confirmations.confirmSpan(archived, true)
+	}
+}
+
 // applyInput archives a checkpoint without a certificate.
 func (a *testArchive) applyInput(t testing.TB, input ledger.Input) {
 	t.Helper()
@@ -100,6 +107,7 @@ func (a *testArchive) applyInput(t testing.TB, input ledger.Input) {
 		input.Schedule = state.GetHeader().Schedule
 		return state.Prepare(input), nil
 	}}))
+	a.confirmHistory()
 }
 
 func (a *testArchive) ListPayments(_ context.Context, address payment.Address, period statement.Range, cursor string) (*statement.Page, error) {
@@ -264,6 +272,7 @@ func TestGapStartsAnotherRange(t *testing.T) {
 	if !slices.Equal(archive.GetCoverage().Ranges, expected) || !slices.Equal(late.GetCoverage().Ranges, expected[1:]) {
 		t.Fatalf("the ranges are %v and, for a late start, %v; expected %v and the last of those", archive.GetCoverage().Ranges, late.GetCoverage().Ranges, expected)
 	}
+	archive.confirmHistory()
 	for _, period := range expected {
 		archive.requireStatement(t, chain.State.GetKey(0), period)
 	}

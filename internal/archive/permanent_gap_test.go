@@ -68,6 +68,7 @@ func TestCertificateOfAPeerProvesTheCheckpointBeforeAGap(t *testing.T) {
 	archive = openArchive(t, source.chain, files, "/archive")
 	require.NoError(t, archive.CatchUp(t.Context(), source))
 	require.Equal(t, []statement.Range{newRange(5, 8)}, archive.GetCoverage().Gaps)
+	require.NoError(t, archive.FillGaps(t.Context(), peerFunc(source.ReadCheckpoint))) // No peer can compare the range.
 	archive.requireStatement(t, source.chain.State.GetKey(0), newRange(1, 4))
 }
 

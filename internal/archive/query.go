@@ -42,6 +42,8 @@ func (a *Archive) readPage(query Query) (*statement.Page, error) {
 	}
 	if current.keys == nil {
 		return nil, ErrLoading
+	} else if !a.confirmations.isConfirmed(period.LastCheckpoint) {
+		return nil, ErrUncompared
 	}
 	first, last := newPosition(period.FirstCheckpoint, 0), newPosition(period.LastCheckpoint, maxLeafIndex)
 	if query.Cursor != "" {

@@ -41,6 +41,7 @@ func TestArchiveOfTheFirstReleaseIsMigratedInTheBackground(t *testing.T) {
 	require.Positive(t, archive.countRows(t, legacyTablePayments))
 	go func() { _ = archive.Repair(t.Context(), peerFunc((&chainSource{}).ReadCheckpoint)) }() // An error fails the queries below.
 	archive.archiveThrough(t, 0)
+	archive.confirmHistory()
 	require.Eventually(t, func() bool { return archive.countRows(t, legacyTablePayments) == 0 }, time.Minute, 10*time.Millisecond)
 	var debitCount uint64
 	for index := range chain.Accounts.CountAccounts() {
@@ -60,6 +61,7 @@ func TestReleasedArchiveServesStatementsAndRestoresADirectory(t *testing.T) {
 	chain, files := &storagetest.Chain{Genesis: network, Accounts: ledger.NewTestWalletAccounts(16)}, vfs.NewMem()
 	archive := openArchive(t, chain, vfs.Default, filepath.Join(directory, "archive"))
 	archive.archiveThrough(t, 0)
+	archive.confirmHistory()
 	require.EqualValues(t, 9, archive.GetHealth().LastCheckpoint)
 	exportStatement := func() string {
 		var output strings.Builder
@@ -90,6 +92,7 @@ func TestArchiveOfVersion3ServesStatementsAndRestoresAcrossAChange(t *testing.T)
 	chain, files := &storagetest.Chain{Genesis: network, Membership: membership.NewHistory(network), Accounts: ledger.NewTestWalletAccounts(16)}, vfs.NewMem()
 	archive := openArchive(t, chain, vfs.Default, filepath.Join(directory, "archive"))
 	archive.archiveThrough(t, 0)
+	archive.confirmHistory()
 	lastNumber := archive.GetHealth().LastCheckpoint
 	require.EqualValues(t, 37, lastNumber)
 	require.EqualValues(t, 1, chain.Membership.GetLatest().Number)

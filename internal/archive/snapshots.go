@@ -154,6 +154,8 @@ func (a *Archive) buildBalanceProof(address payment.Address, number uint64) (*st
 	}
 	if current.keys == nil {
 		return nil, ErrLoading
+	} else if !a.confirmations.isConfirmed(number) {
+		return nil, ErrUncompared
 	}
 	manifest, descriptor, err := a.readCertifiedManifest(number)
 	if err != nil {
