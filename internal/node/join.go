@@ -32,6 +32,8 @@ const (
 	joinInterval, joinTimeout = 2 * time.Second, heardWindow
 	maxJoinResponseBytes      = 32 << 20
 	maxHintLookupCount        = 16
+	// startupJoinTimeout limits the delay of a start, because no join URL need be running after an outage.
+	startupJoinTimeout = 2 * time.Second
 )
 
 func savePeerList(configuration *config.Config, list *api.PeerList) error {
@@ -78,8 +80,28 @@ func fetchJSON(ctx context.Context, url string, result any) error {
 
 // fetchMembership extends history by the verified changes of a random one of transport.join_urls, and returns that one's peers.
 func fetchMembership(ctx context.Context, configuration *config.Config, history *membership.History) (*api.PeerList, error) {
-	urls, list := configuration.Transport.JoinURLs, &api.PeerList{}
-	url := strings.TrimSuffix(urls[rand.IntN(len(urls))], "/")
+	urls := configuration.Transport.JoinURLs
+	return fetchMembershipFrom(ctx, urls[rand.IntN(len(urls))], configuration, history)
+}
+
+// fetchLaterChanges asks all of transport.join_urls before the first session. A validator with a later change signs nothing
+// of the earlier configuration, whose leaked keys can be the only peers that it hears.
+func fetchLaterChanges(ctx context.Context, configuration *config.Config, history *membership.History, logger *slog.Logger) {
+	ctx, cancel := context.WithTimeout(ctx, startupJoinTimeout)
+	defer cancel()
+	var requests sync.WaitGroup
+	for _, url := range configuration.Transport.JoinURLs {
+		requests.Go(func() {
+			if _, err := fetchMembershipFrom(ctx, url, configuration, history); err != nil {
+				logger.Info("starting without an answer from one of transport.join_urls", "url", url, "cause", err)
+			}
+		})
+	}
+	requests.Wait()
+}
+
+func fetchMembershipFrom(ctx context.Context, url string, configuration *config.Config, history *membership.History) (*api.PeerList, error) {
+	url, list := strings.TrimSuffix(url, "/"), &api.PeerList{}
 	if err := fetchJSON(ctx, url+api.PeersPath, list); err != nil {
 		return nil, err
 	}

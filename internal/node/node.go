@@ -172,7 +172,10 @@ func runWithIdentity(ctx context.Context, options Options, guard *fencing.Guard)
 	}
 
 	// A session that is blocked on its disk never returns, so the process must end without it.
-	go func() { n.reportResult(n.runSessions(ctx)) }()
+	go func() {
+		fetchLaterChanges(ctx, options.Config, n.Membership, n.logger)
+		n.reportResult(n.runSessions(ctx))
+	}()
 	if err := <-n.result; err != nil {
 		return err
 	}
