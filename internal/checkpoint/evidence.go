@@ -31,6 +31,7 @@ func GetLaneRules(members *membership.Configuration, applied *ledger.Header, gra
 		TimeFloorMillis:   applied.GetTimeFloorMillis(epochOffset),
 		MaxBatchRecords:   max(0, ledger.MaxSettledCount-int(settledCount)) / (members.LaneCount * members.MaxEpochBatches),
 		AllowsSecretVoids: !applied.IsVersion2() || epochOffset == 0 && applied.UpgradeNumber == applied.Number,
+		ReleasesNeedTime:  members.ProtocolVersion >= wire.Version10,
 	}
 }
 

@@ -62,7 +62,10 @@ func (g *Gateway) checkEntry(entry *lane.Payment) error {
 // getOpenRules returns the rules of the open epoch that concern a single entry.
 func (g *Gateway) getOpenRules() lane.Rules {
 	header := g.config.Ledger.GetHeader()
-	return lane.Rules{TimeMillis: header.TimeMillis, TimeFloorMillis: header.GetTimeFloorMillis(1), AccountCount: header.AccountCount, AllowsSecretVoids: !header.IsVersion2()}
+	return lane.Rules{
+		TimeMillis: header.TimeMillis, TimeFloorMillis: header.GetTimeFloorMillis(1), AccountCount: header.AccountCount, AllowsSecretVoids: !header.IsVersion2(),
+		ReleasesNeedTime: true, // A gateway can decline more than a batch must.
+	}
 }
 
 // isExpired reports whether a payment has expired for the open epoch or by the local clock.

@@ -20,3 +20,14 @@ func TestGracePostponesTheDeadlineOfCapturesAndReleases(t *testing.T) {
 		require.False(t, isValid(testPayer.SignLock(testNetwork, testReserve, 5, 200, 9)), "lock with %+v", grace)
 	}
 }
+
+// KB34. The clocks were ahead for over a day, and are right again.
+func TestFloorAheadOfTheTimeReleasesNoReserve(t *testing.T) {
+	release := NewPayment(testNetwork, new(testPayer.SignRelease(testNetwork, testReserve, 5, 200, 900, 9)))
+	rules := Rules{TimeMillis: 199_999, TimeFloorMillis: 300_000}
+	require.NoError(t, rules.CheckEntry(&release, 7), "before wire version 10")
+	rules.ReleasesNeedTime = true
+	require.ErrorIs(t, rules.CheckEntry(&release, 7), ErrReserveLocked)
+	rules.TimeMillis++
+	require.NoError(t, rules.CheckEntry(&release, 7))
+}

@@ -23,13 +23,15 @@ type Rules struct {
 	MaxBatchRecords int
 	// AllowsSecretVoids holds while checkpoint e-2 has a header of version 1, so that an upgrade makes no signed batch invalid.
 	AllowsSecretVoids bool
+	// ReleasesNeedTime holds from wire version 10 on. Clocks that were ahead can have left the floor after the corrected time (R25).
+	ReleasesNeedTime bool
 }
 
 // These errors are results of Rules.CheckEntry.
 var (
 	ErrExpired         = errors.New("expires_at is not after the checkpoint time, or last_epoch is before the epoch")
 	ErrLastEpochTooFar = fmt.Errorf("last_epoch is more than %d epochs ahead", payment.MaxLifetimeEpochs)
-	ErrReserveLocked   = errors.New("the time floor has not reached the time that the release names, or captures have a grace after an outage")
+	ErrReserveLocked   = errors.New("the time or its floor has not reached the time that the release names, or captures have a grace after an outage")
 )
 
 // IsExpired reports whether a payment with the given expires_at is expired at a checkpoint time (R11).
@@ -78,6 +80,9 @@ func (r Rules) getCaptureTimeMillis() uint64 {
 
 // getReleaseTimeMillis returns the latest time that a release can name.
 func (r Rules) getReleaseTimeMillis() uint64 {
+	if r.ReleasesNeedTime {
+		r.TimeFloorMillis = min(r.TimeFloorMillis, r.TimeMillis)
+	}
 	if r.TimeMillis/1000 < r.CaptureGrace.EndsAt {
 		return min(r.TimeFloorMillis, 1000*r.CaptureGrace.StartsAt)
 	}

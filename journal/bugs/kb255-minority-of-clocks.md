@@ -2,6 +2,12 @@
 
 The network clock has since replaced the fix below; [clocks.md](../clocks.md) has that design. **Still open:** wrong dates while half of the clocks are wrong (`TestClocksOfStoppedValidatorsSupportNoJump`).
 
+## A client that requires a recent floor
+
+This was built in the Go SDK against a replayed checkpoint, and dropped. The floor lags for over a day after any outage, so no checkpoint was current: `TestReserveIsEndorsedAfterAnOutage` failed.
+With a lag of a minute, a wallet also no longer noticed a restore from a backup, and reported a lost payment as paid (`TestRepeatedRequestIsPaidOnlyIfTheRestoredLedgerHasIt`, which passes with that lag otherwise).
+Left to try: if only the time is recent, compare the checkpoint's number with the attested position of a probe, as the start of a sale does.
+
 ## The first fix
 
 **Found by** a model tester, on five validator processes. **Partly fixed.**

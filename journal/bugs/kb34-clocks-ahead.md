@@ -2,6 +2,17 @@
 
 A time floor has since replaced the fix below; [clocks.md](../clocks.md) has that design. **Still open:** most clocks are ahead for over a day, with an effect as long as the excess (`TestClocksAheadForTheConfirmationPeriodRefuseNoPayment`).
 
+## Releases
+
+A floor that wrong clocks had left ahead also released a reserve before its deadline, after the correction. From wire version 10 on, a release needs the checkpoint time too (R25); an upgraded gateway declines it at once.
+Clocks that are behind then delay a release. While the clocks are still ahead and the grace of 48 hours has ended, a release can be early by as much as the floor. The test is `TestFloorAheadOfTheTimeReleasesNoReserve`.
+
+## A floor that gains only by an operator's command
+
+A prototype removed the gain after 24 hours, and had no command yet. Both expected failures then passed. `TestOutageDelaysARefusalAsExpiredButNoCancellation` failed: with all clocks right, the floor stayed behind by the whole outage of an hour.
+It was not kept. Within the fault bound, every outage would delay each release, each statement by date and each refusal as `expired` until most operators act, which is [KB425](../review-vetoes-clocks-restore.md#findings) for all networks.
+A setting that names an instant which has passed would suffice as that command, and is not built.
+
 ## The first fix
 
 **Found** by a model tester, with the lab's clock offsets. Three of five validators ran for 10 s with clocks a day ahead. After the correction, new payments were refused as expired.
