@@ -8,4 +8,8 @@
 
 **Rejected.** The survivor could catch up as a follower after a restart, but its disk would then be unconfirmed, and the quorum would lack one more validator. So it still lags until the vouch.
 
+**Failed attempt.** A voter applied a checkpoint without a reservation once it had got no certificate for 10 s. The survivor then caught up before the vouch.
+But it opened epochs that had neither a certificate nor a reservation, so a later image of its disk could pass the stale test without those votes. `TestLaggingVotersWithEndedReservationsCompleteAQuorum` failed, and the change was discarded.
+A voter that stores such a checkpoint and withholds its votes in those epochs was not built.
+
 **Tests.** `TestVouchResumesANetworkWhoseSurvivorLags`, `TestVoterWithoutAReservationSaysThatARecoveryNeedNotWait`. `TestLaggingSurvivorCatchesUpBeforeAVouch` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** A validator applies the highest certificate before it votes (R13), and passes that certificate to every validator that starts.
 
-**No automatic fix is safe.** The running validators have the same disks and messages if one signer is only offline. To resume they must certify another checkpoint of that number, which forks the chain and reverses that signer's final payments.
+**No automatic fix is safe.** The running validators have the same disks and messages if one signer is only offline, or runs on an empty directory while its disk or a backup survives. So the approval of every validator does not show that the checkpoint is lost. To resume they must certify another checkpoint of that number, which forks the chain and reverses that signer's final payments.
 Unlike in other recoveries, they have proof that such a checkpoint exists. So the network waits, and the diagnosis now points to [a procedure](../../docs/operations.md#stale-disks) with which the operators accept the loss.
 
 A simultaneous restart with the earlier vouches was tried, and is not enough. A survivor has reserved epochs above the lost certificate, which the others do not ack until they reach them. So a whole quorum needs the vouch.
