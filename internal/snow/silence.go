@@ -43,12 +43,19 @@ func (v *Voter) RecordSilence(silence Silence) {
 // RecordStatusTime takes a time by which the latest status of another member was sent.
 func (v *Voter) RecordStatusTime(sentBy time.Duration) { v.statusTime = sentBy }
 
-// UpdateCatchUp reports whether this validator holds and has closed every batch that others can have decided during the latest silence.
+// UpdateCatchUp reports whether this validator holds every batch that others can have decided during the latest silence, and has closed
+// those of the epochs that are not frozen. One of a frozen epoch can stay open until its checkpoint, so it only affects DescribeDecision.
 func (v *Voter) UpdateCatchUp() (hasCaughtUp bool) {
-	isMissed := func(batch *batchState) bool { return batch.spansSilence && !v.isClosed(batch) }
-	v.lacksDecisions = v.lacksDecisions &&
-		(v.coveredTime < v.silence.End || slices.ContainsFunc(v.epochs[0].batches, isMissed) || slices.ContainsFunc(v.epochs[1].batches, isMissed))
-	return !v.lacksDecisions
+	if !v.lacksDecisions || v.coveredTime < v.silence.End {
+		return !v.lacksDecisions
+	}
+	v.lacksDecisions, hasCaughtUp = false, true
+	for _, epoch := range v.epochs {
+		if slices.ContainsFunc(epoch.batches, func(batch *batchState) bool { return batch.spansSilence && !v.isClosed(batch) }) {
+			v.lacksDecisions, hasCaughtUp = true, hasCaughtUp && epoch.isFrozen
+		}
+	}
+	return hasCaughtUp
 }
 
 // ReleaseDecisions ends the wait for the batches of the silence after the next Step, which decides those.

@@ -5,6 +5,7 @@
 **Cause.** The gateway was a batcher, and gave the payment a second entry. It held that decision until the statuses covered the silence, or for 1 s. Both could happen before it had decided the first entry.
 
 **Fix. Invariant: an entry that can repeat one of a silence is dated by its own decision only once every batch of that silence is held and closed.** The wait now ends then. If its 1 s ends first, the entry is dated at the start of the silence.
+A batch of a frozen epoch ends the wait too, with the same date. Waiting for it kept a lagging validator from deciding a new payment before the others had left its epoch.
 The same script then showed 0 of 2,992, with 25 cuts.
 
 **Cost.** The wait can be longer, up to the same 1 s. A new payment in that gateway's own batch gets a false mark if catching up takes longer.
