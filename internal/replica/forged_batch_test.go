@@ -66,3 +66,28 @@ func TestNoCheckpointVoteFollowsAFailedVerification(t *testing.T) {
 	require.NotNil(t, n.replicas[0].conflict)
 	require.Equal(t, batch.Encoded, n.replicas[0].conflict.ForgedBatch)
 }
+
+// R21. A faulty leader lists a forged entry as provisional. Another validator finds the forgery in its lane, or else in the check of R15.
+func TestForgedBatchIsEvidenceOnlyIfTheReportsMakeItEligible(t *testing.T) {
+	for _, isInLane := range []bool{true, false} {
+		n := startSettledNetwork(t, 10)
+		leader, others := n.splitFirstLeader()
+		batch, _ := n.sealForgedBatch(4)
+		n.logConfidence(leader, batch, n.genesis.Parameters.LockConfidence)
+		n.isLost = isStatusMessage
+		n.restartValidators(listRange(0, 10))
+		machine := n.replicas[others[0]]
+		if isInLane {
+			n.deliverBatch(others[0], batch)
+		} else {
+			n.waitUntil("the verification of the provisional batch", func() bool { return machine.coordinator.IsBatchInvalid(batch.Hash) })
+		}
+		require.Equal(t, isInLane, machine.fastPath.IsForged(batch.Hash))
+		proposal, batches := &checkpoint.Proposal{}, []*lane.Sealed{batch.Sealed}
+		proposal.Eligible = make([]checkpoint.EligibleBatch, 1)
+		proposal.Eligible[0].Hash, proposal.Eligible[0].PaymentCount = batch.Hash, 1
+		require.Same(t, batches[0], machine.findForgedBatch(proposal, batches))
+		proposal.Eligible[0].ProvisionalIndexes = []int{0}
+		require.Nil(t, machine.findForgedBatch(proposal, batches))
+	}
+}
