@@ -18,6 +18,8 @@ An adversary that corrupts S while the terminal still accepts it stays within th
 
 Attestations are no remedy: the first 29 validators of a terminal's order can forge its outcomes, and its gateways see that order for an hour.
 The voting has the same limit for a shorter time, because 99 members of a known sample make its validator decide (E1). So assumption 2 stays for as long as the protocol samples.
-This is an argument about sampled proofs, and the last two changes were not built. A receipt is the proof with over f signers, and a shop can require it for a large payment.
+A receipt is the proof with over f signers, and a shop can require it for a large payment.
+
+**Review.** A model has reviewed the argument, by reading. It holds for sampled proofs, and does not show that the bug has no fix: certificates with over f signers, at least as an option of a terminal, or threshold signatures would close it. Neither was built, so the bug is open as a trade-off.
 
 **Test.** `TestForgingABatchCertificateTakesOverAFifthOfTheKeys` is expected to fail.

@@ -11,8 +11,11 @@ A liar could always stop the exact quorum of the documented recovery, but one mo
 That covered only a quorum that lacks one validator. On 5 and 10 validator processes, a new payment was then final after 10.5 and 10.3 s, where c669790 had no outcome after 50 s (one run each).
 A model reviewer then reversed a final payment with it, in 2 of 2 runs that c669790 survived: standbys of two paused validators had voted, so the originals approved without those locks. It was undone.
 
-**No fix is possible** that keeps the payments of every running survivor. Of five, let A and B be intact, V and W be vouched for, and S fall silent after one answer.
+**With five validators and two intact others, no fix is possible** that keeps the payments of every running survivor. Of five, let A and B be intact, V and W be vouched for, and S fall silent after one answer.
 In one run S lies. In another, S has finalized a payment with B, V and W and is paused, and B denies its lock. A, V and W have the same disks and messages in both.
 Requiring evidence does not help, because a liar that is a batcher can name a batch that nobody else has. So the network waits and names the validator, and the operators decide.
+
+**Review.** A model has reviewed the argument, by reading. It does not cover a network in which n - quorum + f + 1 validators have kept their votes.
+The failed attempt covered that, and only standbys without a fencing register broke it. It was not repeated for approvers with a register.
 
 **Test.** `TestVouchedQuorumResumesDespiteLiar` is expected to fail.

@@ -12,7 +12,7 @@ from view 4 on, and counts no validator that has just restarted ([KB173](kb173-c
 
 **Still open.**
 
-- *Neither rival is excludable.* No fix is possible while each has at most f locks in the reports. Let sets P and Q of a bare quorum have locked X and Y. If Q lies, X can have been decided by P, the liars and the absent validators.
+- *Neither rival is excludable.* With unsigned statuses, no fix is possible while each has at most f locks in the reports. Let sets P and Q of a bare quorum have locked X and Y. If Q lies, X can have been decided by P, the liars and the absent validators.
   If P lies, the same holds for Y. Statuses are unsigned, so the liars can act as in the run without a liar, whose checkpoint would reverse a final payment in one of the other two.
 - *One of those two is eligible by its counts.* An R10 that prefers that one was built and rejected. At n = 130 it settled 30 locks against 6 in 12 s of virtual time, but liars can give 29 instead, which is the case above.
   With three recent images among five validators, it also replaced a survivor's locked payment by their rival, where the present rule keeps the lower ID.
@@ -20,6 +20,9 @@ from view 4 on, and counts no validator that has just restarted ([KB173](kb173-c
 
 The first argument holds for unsigned statuses. With signed ones, a lock could show its sample's votes, which few liars would have for the rival of a decided entry.
 That is another voting protocol: each validator would sign every status, and store 137 of them for each lock at n = 2,000. It was not built.
+
+**Review.** A model has reviewed the argument, by reading. It covers only the first case, and only unsigned statuses. The second case has a rejected fix.
+In the third, a validator whose fencing register confirms its disk is no recent image, and could state its votes at once. That was not built.
 
 **Tests.** `TestLiarsCannotHoldEntryBetweenThresholds` (20 and 130 validators), `TestBareQuorumSettlesEntryDespiteLockOnExcludedRival` (10 and 130), `replica/rival_locks_test.go` (130 and 150), three mutations of R15 and `TestProvisionalEntryDoesNotDisplaceEligibleLock`.
 `TestBareQuorumSettlesLocksOnTwoRivals`, in which neither rival is excludable, is expected to fail.
