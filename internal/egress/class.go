@@ -17,12 +17,13 @@ const (
 	ClassRepair                 // answers that keep a voter current
 	ClassCatchUp                // answers to a peer that is behind
 	ClassStateSync              // images, and checkpoints for archives
+	ClassRelay                  // packets of other validators whose direct link has failed
 	ClassCount
 )
 
 // String returns the name of the class in metrics.
 func (c Class) String() string {
-	return [...]string{"voting", "agreement", "repair", "catch_up", "state_sync"}[c]
+	return [...]string{"voting", "agreement", "repair", "catch_up", "state_sync", "relay"}[c]
 }
 
 type classPolicy struct {
@@ -38,6 +39,8 @@ var classPolicies = [ClassCount]classPolicy{
 	ClassCatchUp:   {maxQueueDelay: 50 * time.Millisecond, minFactor: 1, initialFactor: 4},
 	// An archive fills a gap from one peer at a time, and must outpace the pruning of the logs.
 	ClassStateSync: {maxQueueDelay: 50 * time.Millisecond, minFactor: 8, initialFactor: 8},
+	// A relay cannot tell votes from a flood, so they get a high least rate and the lowest priority.
+	ClassRelay: {maxQueueDelay: 50 * time.Millisecond, minFactor: 16, initialFactor: 64},
 }
 
 const (

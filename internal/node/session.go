@@ -100,6 +100,7 @@ func (n *node) runSession(ctx context.Context, options storage.Options) (err err
 		return err
 	}
 	s := &session{node: n, store: store, scheduler: egress.NewScheduler()}
+	n.transport.SetScheduler(s.scheduler)
 	s.syncServer = statesync.NewServer(syncSource{Store: store, archive: n.archive}, len(n.Membership.GetLatest().Validators), n.archive != nil, s.scheduler, n.transport.Send)
 	n.setStore(store, recovery.State)
 	defer func() {

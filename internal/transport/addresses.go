@@ -76,13 +76,20 @@ func (p *peer) setAlternate(slot int, address *socketAddress) {
 	p.address.CompareAndSwap(nil, address) // The host name can have no record.
 }
 
-func (p *peer) hasAlternates() bool { return len(p.listAlternates()) > 0 }
+func (p *peer) hasAlternates() bool {
+	return len(p.listAlternates()) > 0 || p.hasRelayedHandshake.Load()
+}
+
+func (t *Transport) needsAlternates() bool {
+	return t.config.NeedsAlternates == nil || t.config.NeedsAlternates()
+}
 
 // dropAlternates makes record the only address in use, and answering, in which it has acknowledged a probe, the only session.
-// The other sessions can belong to a second process at an alternate, which gets no further handshake response.
+// The other sessions can belong to a second process at an alternate or behind a relay, which gets no further handshake response.
 func (p *peer) dropAlternates(record *socketAddress, answering *session) {
 	p.isUnanswered.Store(false) // first, so that recordSource stores no new alternate
 	p.address.Store(record)
+	p.hasRelayedHandshake.Store(false)
 	for slot := range p.alternates {
 		p.alternates[slot].Store(nil)
 	}
@@ -113,7 +120,7 @@ func (r *receiver) recordSource(remote *peer, source netip.AddrPort) {
 	case containsAddress(remote.listAddresses(), address):
 	case remote.isAnswering():
 		r.prober.offerEvent(pathEvent{remote: remote, hasOtherSource: true})
-	case r.config.NeedsAlternates != nil && !r.config.NeedsAlternates():
+	case !r.needsAlternates():
 	case remote.current.Load() != nil || r.now >= minSourceUptime:
 		remote.setAlternate(alternateSource, address)
 	}

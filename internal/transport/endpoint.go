@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -14,7 +15,7 @@ import (
 // sessions of the unchanged peers. It closes the streams and drops the queued messages. It is safe for concurrent use.
 type Endpoint struct {
 	current atomic.Pointer[Transport]
-	// mutex orders SetPeers and Close.
+	// mutex orders SetPeers, SetScheduler and Close.
 	mutex sync.Mutex
 }
 
@@ -49,10 +50,18 @@ func (e *Endpoint) SetPeers(peers []Peer, readInterval time.Duration) error {
 	return err
 }
 
+// SetScheduler makes the relayed envelopes a flow of scheduler. Until the first call, they have the initial rate of egress.ClassRelay.
+func (e *Endpoint) SetScheduler(scheduler *egress.Scheduler) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.current.Load().relayFlow.Store(scheduler.NewFlow(egress.ClassRelay))
+}
+
 // inheritState runs before the goroutines of t start, and after those of previous have ended. So no nonce is used twice.
 func (t *Transport) inheritState(previous *Transport) {
 	t.inbox, t.counters = previous.inbox, previous.counters
 	t.counters.sessionCount.Store(0)
+	t.relayFlow.Store(previous.relayFlow.Load())
 	for index := range min(len(t.peers), len(previous.peers)) {
 		remote, earlier := &t.peers[index], &previous.peers[index]
 		if t.config.Peers[index].PublicKey == previous.config.Peers[index].PublicKey {
@@ -72,6 +81,7 @@ func (t *Transport) inheritState(previous *Transport) {
 		remote.datagramBytes.Store(earlier.datagramBytes.Load())
 		remote.isUnanswered.Store(earlier.isUnanswered.Load())
 		remote.route.Store(earlier.route.Load())
+		remote.hasRelayedHandshake.Store(earlier.hasRelayedHandshake.Load())
 	}
 }
 

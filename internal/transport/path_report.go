@@ -85,7 +85,7 @@ func (t *Transport) GetReport() Report {
 		remote, path := &t.peers[index], &report.Paths[index]
 		if remote.current.Load() != nil {
 			path.DatagramBytes, path.IsAnswering = t.getDatagramBytes(remote), remote.isAnswering()
-			path.IsRelayed = remote.findRoute() != nil
+			path.IsRelayed = remote.findRoute() != nil && !remote.isSessionUnshared.Load()
 		}
 		if alternate := remote.findUsedAlternate(); alternate != nil && path.IsAnswering {
 			path.AlternateAddress = alternate.String()

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -34,7 +33,6 @@ type receiver struct {
 	*Transport
 	limits       [classCount]rateLimit
 	states       []inboundState
-	relayBudget  *peerbudget.Budget
 	now          time.Duration
 	occupancy    float64
 	arrivalNanos int64 // of the first datagram of batch
@@ -45,7 +43,7 @@ type receiver struct {
 
 func newReceiver(t *Transport) *receiver {
 	limits, _ := computeReceiveLimits(t.countPeers())
-	return &receiver{Transport: t, limits: limits, states: make([]inboundState, len(t.peers)), relayBudget: newRelayBudget(t.countPeers())}
+	return &receiver{Transport: t, limits: limits, states: make([]inboundState, len(t.peers))}
 }
 
 func (r *receiver) run() {

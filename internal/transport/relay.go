@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -17,10 +16,6 @@ const (
 	maxRelayCount = 6
 	// envelopeOverheadBytes bounds the size of an envelope without its packet.
 	envelopeOverheadBytes = 1 + 2 + 1 + 2*(maxRelayCount+2) + macBytes
-
-	// All peers share relayBudgetBytes in each relayBudgetPeriod, and each has an equal part of that in reserve.
-	relayBudgetBytes  = 4 << 20
-	relayBudgetPeriod = 250 * time.Millisecond
 )
 
 // hopList is a route: the origin, the relays and the target, which are distinct validators. It is never modified.
@@ -71,10 +66,18 @@ func (p *peer) findRoute() hopList {
 	return nil
 }
 
-// canRelay is false for a peer whose binary is known to lack envelopes.
+// canRelay is false for a peer whose binary is known to lack envelopes. A session that does not answer can be that of an earlier process.
 func (p *peer) canRelay() bool {
-	current := p.current.Load()
-	return current == nil || current.version >= wire.Version10
+	return !p.isAnswering() || p.current.Load().version >= wire.Version10
+}
+
+// relayHandshake also sends packet along the route to remote, if there is one. The relays choose the process that gets it,
+// and no session opens without it. So a route is an alternate address: it needs an outage, and dropAlternates ends its sessions.
+func (s *sender) relayHandshake(now time.Duration, remote *peer, packet []byte) {
+	if route := remote.findRoute(); route != nil && s.needsAlternates() {
+		remote.hasRelayedHandshake.Store(true)
+		s.emitEnvelope(now, route, packet)
+	}
 }
 
 // findConfiguredAddress never returns an alternate, so that no relay connects a validator to a second process with the peer's key.
@@ -103,10 +106,6 @@ func (s *sender) enqueueEnvelope(hops hopList, packet []byte) {
 	s.submitControl(controlPacket{data: packet, hops: hops})
 }
 
-func newRelayBudget(peerCount int) *peerbudget.Budget {
-	return peerbudget.New(peerbudget.Limits{Reserved: relayBudgetBytes / peerCount, Shared: relayBudgetBytes, Period: relayBudgetPeriod})
-}
-
 func (r *receiver) handleEnvelope(envelope []byte) (isValid bool) {
 	previous, content := r.authenticateSender(envelope)
 	reader := wire.NewReader(content)
@@ -121,15 +120,7 @@ func (r *receiver) handleEnvelope(envelope []byte) (isValid bool) {
 		}
 		return r.handleSessionPacket(packet, true)
 	}
-	// The charge covers the later relays too, because they can charge only this validator.
-	r.relayBudget.Renew(r.startTime.Add(r.now))
-	switch {
-	case !r.relayBudget.Acquire(previous.index, max(len(envelope), minMessageCostBytes)*(len(hops)-1-position)):
-		r.counters.rateLimitDropCount.Add(1)
-	case packet[0] == packetRouteSearch:
-		r.router.offerArrival(searchArrival{hops: hops, packet: slices.Clone(packet)})
-	default:
-		r.sender.enqueueEnvelope(hops, slices.Clone(packet))
-	}
+	r.counters.rateLimitDropCount.Add(r.sender.relayQueue.pushPacket(r.config.Self, relayedPacket{hops: hops, data: slices.Clone(packet), arrivalTime: r.now}))
+	signalChannel(r.sender.wake)
 	return true
 }

@@ -2,12 +2,14 @@ package transport
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -57,6 +59,7 @@ func TestOneWayRingCarriesDatagramsAndStreamsAcrossARestart(t *testing.T) {
 		exchangeMessages(t, first, second)
 		expectLargeMessages(t, first, second)
 		expectLargeMessages(t, second, first)
+		require.Equal(t, PathReport{DatagramBytes: baseDatagramBytes, IsRelayed: true}, first.GetReport().Paths[second.config.Self])
 	}
 	closeTransport(t, transports[1])
 	restarted := startTransport(t, configs[1])
@@ -81,6 +84,46 @@ func TestRouteBeginsWithACutAndEndsWithItsRepair(t *testing.T) {
 		exchangeMessages(t, first, second)
 		expectLargeMessages(t, first, second)
 	}
+}
+
+// KB2060. Only validator 1 has the address of the second process of validator 2.
+func TestRelayConnectsASecondProcessOnlyDuringAnOutage(t *testing.T) {
+	var hasOutage, isSecondCut atomic.Bool
+	configs := createConfigs(t, 3)
+	configs[0].NeedsAlternates = hasOutage.Load
+	secondConfig := configs[2]
+	secondConfig.Peers = slices.Clone(secondConfig.Peers)
+	secondConfig.Peers[2].Address = reserveAddress(t)
+	// Validator 0 sees no source address of the second process.
+	secondConfig.Link = linkFunction(func(to protocol.ValidatorIndex) (time.Duration, bool) { return 0, to == 0 || isSecondCut.Load() })
+	configs[1].Peers = secondConfig.Peers
+	transports := startTransports(t, []Config{configs[0], configs[1], secondConfig})
+	observer, second, remote := transports[0], transports[2], &transports[0].peers[2]
+	waitUntil(t, "both sides have a route", func() bool { return remote.findRoute() != nil && second.peers[0].findRoute() != nil })
+	require.Never(t, func() bool { return remote.current.Load() != nil || second.peers[0].current.Load() != nil }, 2*time.Second, 10*time.Millisecond)
+
+	hasOutage.Store(true)
+	exchangeMessages(t, observer, second)
+	hasOutage.Store(false)
+	isSecondCut.Store(true)
+	relayedSession := remote.current.Load()
+	exchangeMessages(t, startTransport(t, configs[2]), observer)
+	waitUntil(t, "the session of the second process is dropped", func() bool {
+		found, _ := remote.findSession(relayedSession.id)
+		return found == nil
+	})
+}
+
+func TestPeerBehindACutLinkConnectsWithoutAnOutage(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2066", "no session opens along the route") {
+		return
+	}
+	configs := createCutConfigs(t, 3, 0, func(from, to int) bool { return from+to != 1 })
+	configs[0].NeedsAlternates = func() bool { return false }
+	transports := startTransports(t, configs)
+	remote := &transports[0].peers[1]
+	waitUntil(t, "both sides have a route", func() bool { return remote.findRoute() != nil && transports[1].peers[0].findRoute() != nil })
+	require.Eventually(t, func() bool { return remote.current.Load() != nil }, 2*time.Second, 10*time.Millisecond, "no session opens along the route")
 }
 
 func TestTunnelRetransmitsLostSegments(t *testing.T) {

@@ -3,6 +3,7 @@ package transport
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"voltra.dev/voltra/internal/wire"
 )
@@ -14,6 +15,8 @@ type routeSearch struct {
 	id uint64
 	// sentCount is the number of data packets that its sender has sent to its target in envelopes.
 	sentCount uint64
+	// sessionID is that of its sender's current session with its target, or 0.
+	sessionID uint32
 	echo      routeEcho
 }
 
@@ -21,7 +24,7 @@ type routeSearch struct {
 type routeEcho struct {
 	id   uint64
 	hops hopList
-	// isLossy means that over a quarter of the data packets before that search were lost.
+	// isLossy means that the data packets before that search have had a loss; see measureLoss.
 	isLossy bool
 }
 
@@ -29,7 +32,7 @@ type routeEcho struct {
 func (t *Transport) encodeSearch(target *peer, search routeSearch) []byte {
 	size := t.getEnvelopeBytes() - envelopeOverheadBytes
 	packet := appendSenderHeader(make([]byte, 0, size), packetRouteSearch, t.config.Self)
-	for _, field := range []uint64{search.id, search.sentCount, search.echo.id} {
+	for _, field := range []uint64{search.id, search.sentCount, uint64(search.sessionID), search.echo.id} {
 		packet = binary.AppendUvarint(packet, field)
 	}
 	return t.appendMAC(target, wire.AppendBool(appendHops(packet, search.echo.hops), search.echo.isLossy)[:size-macBytes])
@@ -38,7 +41,7 @@ func (t *Transport) encodeSearch(target *peer, search routeSearch) []byte {
 func (r *receiver) handleRouteSearch(hops hopList, packet []byte) (isValid bool) {
 	origin, content := r.authenticateSender(packet)
 	reader := wire.NewReader(content)
-	search := routeSearch{id: reader.ReadUvarint(), sentCount: reader.ReadUvarint(),
+	search := routeSearch{id: reader.ReadUvarint(), sentCount: reader.ReadUvarint(), sessionID: uint32(reader.ReadUvarint()),
 		echo: routeEcho{id: reader.ReadUvarint(), hops: readHops(&reader), isLossy: reader.ReadBool()}}
 	if origin == nil || reader.HasFailed() {
 		return false
@@ -78,7 +81,7 @@ func (r *router) drawRelay(hops hopList) hopList {
 }
 
 // forwardSearch also sends the search along a longer route, if this validator is the last relay, unless it has a direct link to the target.
-func (r *router) forwardSearch(hops hopList, packet []byte) {
+func (r *router) forwardSearch(now time.Duration, hops hopList, packet []byte) {
 	hops = r.skipRelays(hops)
 	r.sender.enqueueEnvelope(hops, packet)
 	target := r.findPeer(hops.getTarget())
@@ -93,6 +96,7 @@ func (r *router) forwardSearch(hops hopList, packet []byte) {
 		extended = r.drawRelay(hops)
 	}
 	if extended.isValid() {
+		r.relayFlow.Load().ChargeBytes(r.startTime.Add(now), envelopeOverheadBytes+len(packet)) // sendRelayed has charged one copy.
 		r.sender.enqueueEnvelope(r.skipRelays(extended), packet)
 	}
 }

@@ -17,9 +17,9 @@ const (
 	// A route whose last echoed search is older than routeSuspectAge is failing, and it ends at routeLifetime.
 	routeSuspectAge = 3 * time.Second
 	routeLifetime   = 6 * time.Second
-	// explorationInterval limits how long a relay that drops only a few chosen packets stays on a route.
-	explorationInterval = 10 * time.Second
-	// minLossSampleCount is the least number of data packets from which a loss is computed.
+	// longLossWindow limits how long a relay that drops only a few chosen packets stays on a route.
+	longLossWindow = 10 * time.Second
+	// minLossSampleCount is the least number of data packets from which a loss is computed, and the least loss in longLossWindow.
 	minLossSampleCount = 4
 
 	// Most silent peers have stopped, so the attempts for those whose searches do not arrive are limited.
@@ -40,7 +40,7 @@ type searchArrival struct {
 
 // routeState is the router's state for one peer. Times are uptimes.
 type routeState struct {
-	attemptTime, explorationTime time.Duration
+	attemptTime time.Duration
 	// failureCount is the number of attempts since the last echo or new search of the peer.
 	failureCount int
 	// echoedID is that of the search which has proven the route.
@@ -50,8 +50,33 @@ type routeState struct {
 	// inbound is the echo for the peer. It is valid until inboundExpiry.
 	inbound       routeEcho
 	inboundExpiry time.Duration
-	// sentCount and receivedCount describe the search from which the next loss is computed.
+	// sharedSessionExpiry is routeSuspectAge after the last search from a process that has a session with this one.
+	sharedSessionExpiry time.Duration
+	// The next losses are computed from these searches.
+	shortWindowStart, longWindowStart lossSample
+}
+
+// lossSample holds the counts of relayed data packets at the arrival of a search.
+type lossSample struct {
+	time                     time.Duration
 	sentCount, receivedCount uint64
+}
+
+func (s lossSample) countLostSince(start lossSample) int64 {
+	return int64(s.sentCount-start.sentCount) - int64(s.receivedCount-start.receivedCount)
+}
+
+// measureLoss reports a loss of over a quarter at once, and a smaller one once in longLossWindow.
+func (s *routeState) measureLoss(sample lossSample) {
+	sentCount := sample.sentCount - s.shortWindowStart.sentCount
+	if sentCount < minLossSampleCount {
+		return
+	}
+	s.inbound.isLossy, s.shortWindowStart = sample.countLostSince(s.shortWindowStart) > int64(sentCount/4), sample
+	if s.inbound.isLossy || sample.time-s.longWindowStart.time >= longLossWindow {
+		s.inbound.isLossy = s.inbound.isLossy || sample.countLostSince(s.longWindowStart) >= minLossSampleCount
+		s.longWindowStart = sample
+	}
 }
 
 // router runs on the goroutine of the prober.
@@ -139,13 +164,15 @@ func (r *router) sendSearches(now time.Duration, remote *peer) {
 	if len(present) > len(direct) {
 		routes = append(routes, r.skipRelays(present))
 	}
-	if !isFresh || state.isLossy && len(routes) > 0 || now-state.explorationTime >= explorationInterval {
-		state.explorationTime = now
+	if !isFresh || state.isLossy && len(routes) > 0 {
 		if drawn := r.drawRoute(state, direct, isFresh); drawn != nil {
 			routes = append(routes, drawn)
 		}
 	}
 	search := routeSearch{id: r.getSearchID(now), sentCount: remote.relayedSentCount.Load()}
+	if current := remote.current.Load(); current != nil {
+		search.sessionID = current.id
+	}
 	if now < state.inboundExpiry {
 		search.echo = state.inbound
 	}
@@ -174,21 +201,24 @@ func (r *router) drawRoute(state *routeState, direct hopList, isFresh bool) hopL
 
 func (r *router) handleArrival(now time.Duration, arrival searchArrival) {
 	if arrival.packet != nil {
-		r.forwardSearch(arrival.hops, arrival.packet)
+		r.forwardSearch(now, arrival.hops, arrival.packet)
 		return
 	}
 	remote, state, search := arrival.origin, &r.states[arrival.origin.index], arrival.search
-	if search.id <= state.inbound.id && now < state.inboundExpiry {
+	// A second process with the peer's key must not replace the echo for the one that has the session.
+	shared, _ := remote.findSession(search.sessionID)
+	isShared, wasShared := shared != nil, now < state.sharedSessionExpiry
+	if wasShared && !isShared || isShared == wasShared && search.id <= state.inbound.id && now < state.inboundExpiry {
 		return
+	}
+	if remote.isSessionUnshared.Store(!isShared); isShared {
+		state.sharedSessionExpiry = now + routeSuspectAge
 	}
 	if search.id > state.inbound.id && now >= state.inboundExpiry {
 		state.failureCount = 0
 	}
 	state.inbound.id, state.inbound.hops, state.inboundExpiry = search.id, arrival.hops, now+routeLifetime
-	if sentCount := search.sentCount - state.sentCount; sentCount >= minLossSampleCount {
-		state.inbound.isLossy = arrival.receivedCount-state.receivedCount < sentCount-sentCount/4
-		state.sentCount, state.receivedCount = search.sentCount, arrival.receivedCount
-	}
+	state.measureLoss(lossSample{time: now, sentCount: search.sentCount, receivedCount: arrival.receivedCount})
 	if remote.current.Load() == nil {
 		remote.isUnanswered.Store(true) // The handshake can be relayed from now on, and then shows no direct round trip.
 	}

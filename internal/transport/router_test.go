@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
@@ -34,6 +35,7 @@ func keepOneNeighbor(from, to int) bool { return from*to > 0 || from+to == 1 }
 // routerFixture runs the routers of a network on a virtual clock. Each pair with both links has a session that answers.
 type routerFixture struct {
 	receivers   []*receiver
+	schedulers  []*egress.Scheduler
 	hasLink     linkGraph
 	now         time.Duration
 	packetCount int
@@ -55,7 +57,8 @@ func newRouterFixture(count int, seed uint64, hasLink linkGraph) *routerFixture 
 				remote.current.Store(&session{version: wire.Version10})
 			}
 		}
-		f.receivers = append(f.receivers, newReceiver(offline))
+		f.receivers, f.schedulers = append(f.receivers, newReceiver(offline)), append(f.schedulers, egress.NewScheduler())
+		offline.relayFlow.Store(f.schedulers[self].NewFlow(egress.ClassRelay))
 	}
 	return f
 }
@@ -76,16 +79,25 @@ func (f *routerFixture) deliverEnvelopes(self int) {
 		}
 		inbound := f.receivers[next]
 		inbound.now = f.now
-		for inbound.handlePacket(bytes.Clone(outbound.batch[0].data)); len(inbound.router.arrivals) > 0; {
+		inbound.handlePacket(bytes.Clone(outbound.batch[0].data))
+		f.handleArrivals(inbound)
+		f.deliverEnvelopes(next)
+	}
+}
+
+func (f *routerFixture) handleArrivals(inbound *receiver) {
+	for delay, hasMore := time.Duration(0), true; hasMore && delay == 0; {
+		for delay, hasMore = inbound.sender.sendRelayed(f.now); len(inbound.router.arrivals) > 0; {
 			inbound.router.handleArrival(f.now, <-inbound.router.arrivals)
 		}
-		f.deliverEnvelopes(next)
 	}
 }
 
 func (f *routerFixture) runTick() {
 	f.now += probeTickInterval
 	for self, inbound := range f.receivers {
+		f.schedulers[self].AdjustRates(inbound.startTime.Add(f.now), egress.LinkState{ResponseTime: 400 * time.Millisecond})
+		f.handleArrivals(inbound)
 		inbound.router.handleTick(f.now)
 		f.deliverEnvelopes(self)
 	}
@@ -176,17 +188,8 @@ func TestRoutesFollowAStoppedRelay(t *testing.T) {
 
 // Validator 4 passes the searches, and drops all data. Validator 0 needs a relay to validator 1.
 func TestRelayThatDropsDataIsReplaced(t *testing.T) {
-	const tickCount = 3000
-	f, deliveredCount := newRouterFixture(5, 1, func(from, to int) bool { return from+to != 1 }), 0
-	for range tickCount {
-		f.runTick()
-		if f.receivers[0].peers[1].relayedSentCount.Add(1); f.isReachable(0, 1, 4) {
-			f.receivers[1].peers[0].relayedReceivedCount.Add(1)
-			deliveredCount++
-		}
-	}
-	t.Logf("%d of %d packets", deliveredCount, tickCount)
-	require.Greater(t, deliveredCount, tickCount*3/4)
+	f := newRouterFixture(5, 1, func(from, to int) bool { return from+to != 1 })
+	require.Less(t, len(f.runTraffic(func(int) bool { return !f.isReachable(0, 1, 4) })), 3000/4)
 }
 
 func TestStoppedValidatorsCostFewSearches(t *testing.T) {
@@ -200,30 +203,81 @@ func TestStoppedValidatorsCostFewSearches(t *testing.T) {
 	require.Less(t, f.packetCount/runningCount/seconds, 150, "datagrams of one validator in a second")
 }
 
-func TestRelayForwardsOnlyAuthenticEnvelopesWithinEachPeersBudget(t *testing.T) {
-	f := newRouterFixture(5, 1, func(int, int) bool { return true })
-	relay := f.receivers[1]
-	isForwarded := func(sender protocol.ValidatorIndex, hops hopList, isDamaged bool) bool {
-		packet := appendPacketHeader(nil, packetData, hops[0], 1)
-		envelope := append(appendHops(appendSenderHeader(nil, packetEnvelope, sender), hops), append(packet, make([]byte, 1000)...)...)
-		if envelope = f.receivers[sender].appendMAC(&f.receivers[sender].peers[1], envelope); isDamaged {
-			envelope[100]++
+// runTraffic sends a packet from validator 0 to 1 in each of 3,000 ticks, and returns the ticks at which one was lost.
+func (f *routerFixture) runTraffic(isLost func(tick int) bool) (lostTicks []int) {
+	for tick := range 3000 {
+		f.runTick()
+		if f.receivers[0].peers[1].relayedSentCount.Add(1); isLost(tick) {
+			lostTicks = append(lostTicks, tick)
+		} else {
+			f.receivers[1].peers[0].relayedReceivedCount.Add(1)
 		}
-		relay.sender.submitted.control = nil
-		relay.handlePacket(envelope)
-		return len(relay.sender.submitted.control) > 0
 	}
-	require.True(t, isForwarded(0, hopList{0, 1, 2}, false))
-	require.False(t, isForwarded(0, hopList{0, 1, 2}, true), "wrong MAC")
-	require.False(t, isForwarded(0, hopList{3, 1, 2}, false), "the sender is not the previous hop")
-	require.False(t, isForwarded(0, hopList{0, 1, 2, 1, 3}, false), "loop")
-	require.False(t, isForwarded(0, hopList{0, 2, 3}, false), "the receiver is no hop")
-	forwardedCount := 0
-	for isForwarded(0, hopList{0, 1, 2}, false) {
-		forwardedCount++
-		require.Less(t, forwardedCount, relayBudgetBytes/1000)
+	return lostTicks
+}
+
+// KB2065. Validator 4 passes the searches, and drops one data packet in lossInterval.
+func TestRouteWithoutLossIsKept(t *testing.T) {
+	for _, lossInterval := range []int{1, 10} {
+		lostCount := 0
+		for seed := range uint64(10) {
+			f := newRouterFixture(5, seed, func(from, to int) bool { return from+to != 1 })
+			require.Less(t, f.measureConnectionTime(5), 3*time.Second)
+			lostTicks := f.runTraffic(func(tick int) bool { return tick%lossInterval == 0 && !f.isReachable(0, 1, 4) })
+			require.Less(t, slices.Max(append(lostTicks, 0)), 300, "tick of the last loss, with seed %d", seed)
+			lostCount += len(lostTicks)
+		}
+		require.Positive(t, lostCount, "no seed has drawn validator 4")
 	}
-	require.True(t, isForwarded(3, hopList{3, 1, 2}, false), "another peer has lost its reserve")
+}
+
+// Every route loses a tenth of the data, and validator 4 drops all of it.
+func TestRelayThatHasDroppedDataIsNotDrawnAgain(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2065", "packets that validator 4 has dropped after a minute") {
+		return
+	}
+	f, droppedCount := newRouterFixture(5, 1, func(from, to int) bool { return from+to != 1 }), 0
+	f.runTraffic(func(tick int) bool {
+		isDropped := !f.isReachable(0, 1, 4)
+		if isDropped && tick >= 300 {
+			droppedCount++
+		}
+		return isDropped || tick%10 == 0
+	})
+	require.Zero(t, droppedCount, "packets that validator 4 has dropped after a minute")
+}
+
+// KB2063. Each session was opened before the upgrade of its peer.
+func TestSessionOfAnEarlierProcessDisablesNoRoute(t *testing.T) {
+	f := newRouterFixture(5, 1, cutRingLinks(5, 3))
+	for _, inbound := range f.receivers {
+		for index := range inbound.peers {
+			if remote := &inbound.peers[index]; remote.current.CompareAndSwap(nil, &session{version: wire.Version10 - 1}) {
+				remote.isUnanswered.Store(true)
+			}
+		}
+	}
+	require.Less(t, f.measureConnectionTime(5), 5*time.Second)
+}
+
+// KB2064. Only the first process of validator 0 has session 7.
+func TestSecondProcessDoesNotReplaceTheEcho(t *testing.T) {
+	target := newRouterFixture(3, 1, cutRingLinks(3, 1)).receivers[1]
+	target.checker = newStreamChecker(target.Transport)
+	remote, relayed, direct := &target.peers[0], hopList{0, 2, 1}, hopList{0, 1}
+	remote.current.Store(&session{id: 7, version: wire.Version10})
+	remote.isUnanswered.Store(true)
+	remote.route.Store(&hopList{1, 0})
+	checkEcho := func(now time.Duration, hops hopList, search routeSearch, expected hopList) {
+		t.Helper()
+		target.router.handleArrival(now, searchArrival{hops: hops, origin: remote, search: search})
+		require.Equal(t, expected, target.router.states[0].inbound.hops)
+		require.Equal(t, slices.Equal(expected, relayed), target.GetReport().Paths[0].IsRelayed)
+	}
+	checkEcho(time.Second, direct, routeSearch{id: 20}, direct)
+	checkEcho(time.Second, relayed, routeSearch{id: 10, sessionID: 7}, relayed)
+	checkEcho(2*time.Second, direct, routeSearch{id: 30}, relayed)
+	checkEcho(time.Second+routeSuspectAge, direct, routeSearch{id: 40}, direct) // The first process has stopped.
 }
 
 // KB1810.
@@ -260,9 +314,7 @@ func FuzzHandleEnvelope(f *testing.F) {
 		for _, content := range [][]byte{input, append(appendHops(nil, hopList{0, 1}), search...)} {
 			inbound.handlePacket(origin.appendMAC(&origin.peers[1], append(appendSenderHeader(nil, packetEnvelope, 0), content...)))
 		}
-		for len(inbound.router.arrivals) > 0 {
-			inbound.router.handleArrival(network.now, <-inbound.router.arrivals)
-		}
+		network.handleArrivals(inbound)
 		network.runTick()
 	})
 }

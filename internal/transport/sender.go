@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -52,6 +53,8 @@ type sender struct {
 	mutex     sync.Mutex
 	submitted submissions
 
+	relayQueue relayQueue
+
 	// Owned by the sender goroutine.
 	taken         submissions
 	outboxes      [][classCount]outbox
@@ -66,6 +69,7 @@ type sender struct {
 func newSender(t *Transport) *sender {
 	s := &sender{Transport: t, wake: make(chan struct{}, 1), outboxes: make([][classCount]outbox, len(t.peers)),
 		lastMessageID: uint16(rand.Uint32()), storage: make([]byte, 0, maxBatchBytes)}
+	t.relayFlow.CompareAndSwap(nil, egress.NewScheduler().NewFlow(egress.ClassRelay))
 	if t.config.Link != nil {
 		s.wheel = &delayWheel{slotDuration: t.config.ReadInterval}
 	}
@@ -115,7 +119,8 @@ func (s *sender) submitControl(control controlPacket) {
 
 func (s *sender) run() {
 	var releaseTime time.Duration
-	done := s.lifetime.Done()
+	done, relayTimer := s.lifetime.Done(), time.NewTimer(0)
+	defer relayTimer.Stop()
 	for s.lifetime.Err() == nil {
 		now := s.getUptime()
 		s.takeSubmissions(now)
@@ -125,6 +130,10 @@ func (s *sender) run() {
 		if hadStatuses && s.scheduled[classStatus].countItems() == 0 && s.config.OnStatusesSent != nil {
 			s.config.OnStatusesSent()
 		}
+		if delay, hasRelayed := s.sendRelayed(now); hasRelayed {
+			relayTimer.Reset(delay)
+		}
+		s.flushBatch()
 		if s.wheel != nil {
 			s.wheel.releaseDue(now, s.writeDatagrams)
 		}
@@ -139,6 +148,7 @@ func (s *sender) run() {
 		}
 		select {
 		case <-s.wake:
+		case <-relayTimer.C:
 		case <-s.wheelTimer.expired:
 		case <-done:
 		}
@@ -182,9 +192,7 @@ func (s *sender) sendControl(now time.Duration, control controlPacket) {
 	case control.hops != nil:
 		s.emitEnvelope(now, control.hops, control.data)
 	case control.data != nil:
-		if route := remote.findRoute(); route != nil {
-			s.emitEnvelope(now, route, control.data)
-		}
+		s.relayHandshake(now, remote, control.data)
 		// Only probes, which need a session, show which address is reachable.
 		for _, address := range remote.listAddresses() {
 			s.emitPacket(now, control.to, address, append(s.reservePacket(), control.data...))

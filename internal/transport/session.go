@@ -141,6 +141,10 @@ type peer struct {
 
 	// route is the last one that the peer has echoed; see findRoute.
 	route atomic.Pointer[hopList]
+	// hasRelayedHandshake means that a session can belong to a process that no configured address reaches; see relayHandshake.
+	hasRelayedHandshake atomic.Bool
+	// isSessionUnshared means that the process at the end of the route has none of the sessions, as after its restart.
+	isSessionUnshared atomic.Bool
 	// relayedSentCount and relayedReceivedCount count the data packets in envelopes.
 	relayedSentCount, relayedReceivedCount atomic.Uint64
 
@@ -177,6 +181,7 @@ func (t *Transport) promoteSession(remote *peer, confirmed *session) {
 	remote.promotionMutex.Unlock()
 	remote.isHandshakeRequested.Store(false)
 	remote.isSessionDoubted.Store(false)
+	remote.isSessionUnshared.Store(false)
 	t.counters.handshakeCount.Add(1)
 	t.sender.enqueueControl(remote.index, nil)
 	t.probeRecords(remote)

@@ -16,8 +16,10 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -76,7 +78,8 @@ type Config struct {
 	Link Link
 	// OnStatusesSent is optional. The sender goroutine calls it when the last queued status has passed to the socket or to Link.
 	OnStatusesSent func()
-	// NeedsAlternates is optional. While it returns false, the source of an initiation becomes no alternate address. It must not block.
+	// NeedsAlternates is optional. While it returns false, the source of an initiation becomes no alternate address,
+	// and no handshake takes a route. It must not block.
 	NeedsAlternates func() bool
 	Logger          *slog.Logger
 }
@@ -104,6 +107,9 @@ type Transport struct {
 	streams    *streams
 	tunnels    *tunnels
 	checker    *streamChecker
+
+	// relayFlow limits the envelopes that this validator forwards for others.
+	relayFlow atomic.Pointer[egress.Flow]
 
 	receiveTimer, wheelTimer *slotTimer
 

@@ -4,13 +4,13 @@
 
 **Cause.** The protocol needs round trips between pairs, as for a reservation (R13) or a checkpoint vote, and the transport used only the direct link. Its handshake and TCP need both directions of that.
 
-**Fix.** The transport sends a peer's packets [through other validators](../../docs/formats/transport.md#routes) while the peer has no direct round trip. No rule of the protocol changes, because a relay can only do what the network already may.
+**Fix.** The transport sends a peer's packets [through other validators](../../docs/formats/transport.md#routes) while the peer has no direct round trip. No rule of the protocol changes. A model tester found six bugs in the first version: [KB2060](kb2060-relay-connects-second-process.md), [KB2061](kb2061-relay-flood.md), [KB2062](kb2062-relay-share.md), [KB2063](kb2063-old-session.md), [KB2064](kb2064-echo-of-second-process.md) and [KB2065](kb2065-relay-drops-data.md). The runs on processes below precede their fixes.
 
 | Decision | Reason |
 |---|---|
 | Each direction has its own route, and hops are authenticated by the static keys | A link that passes one direction has no session, and none can be opened before a route exists |
 | Random walks find the routes | A stopped peer looks like a cut one, and a flood for each would cost n² datagrams. Tables of links would need signatures, which the transport lacks |
-| The origin names every relay, and tries others after a loss and every 10 s | A faulty relay can pass the searches and drop the rest |
+| The origin names every relay, and tries others after a loss | A faulty relay can pass the searches and drop the rest |
 | Relays use only configured addresses | Otherwise one validator's alternate would connect all others to a second process with that key (KB1810) |
 | Streams become segments in the datagram session | A relayed TCP connection would need both directions of each link |
 | A peer that gets packets and sends none is probed ahead of its turn | The round-robin order takes 7 minutes with 2,000 validators |
@@ -26,9 +26,7 @@ The routers alone, in virtual time, connected every pair after at most these tim
 | Two halves of 20, joined by one validator | 3 | 5.2 s |
 | 130 with a bare quorum running, of which one has one neighbor | 3 | 4 s |
 
-With one faulty relay among three, which dropped all data, 92% of the packets arrived.
-
-**Cost.** While 51 of 130 validators are down, each of the others sends 125 searches of 1,200 bytes a second. A relay forwards at most 32 MiB/s, ahead of its own votes. Relays were not run under load or with more than 20 processes, and the simulator does not model them.
+**Cost.** While 51 of 130 validators are down, each of the others sends 125 searches of 1,200 bytes a second. A relay forwards at most 12 MiB/s, behind its own votes. Relays were not run with more than 20 processes, and the simulator does not model them.
 
 **Still open.** A route has at most six relays, so a chain of 9 stays divided. A walk knows no link that a search has not yet passed, so it rarely guesses a long series of one-way links, as in a ring of 8 with no other link.
 A relay's paths must also pass 1,200 bytes, and its binary must have wire version 10.

@@ -1,0 +1,10 @@
+# KB2066: a validator that starts behind cut links stays unconnected
+
+**Open. Found by** a model, as the cost of the fix of [KB2060](kb2060-relay-connects-second-process.md). The release dce93572, which has no relays, behaves the same.
+
+**Cause.** A peer without an outage sends no handshake along a route. It cannot tell a restarted validator that only relays reach from a second process that only relays reach.
+If the quorum needs that validator, its peers have an outage, and connect.
+
+**Attempt.** The first version of the relays opened sessions at any time, which caused KB2060.
+
+**Test.** `TestPeerBehindACutLinkConnectsWithoutAnOutage` is expected to fail.
