@@ -19,22 +19,26 @@ const lastingFailureCount = 2
 var ErrHistoryReplaced = errors.New("the network has replaced checkpoints that were already reported; compare the stored payments with a new statement before following again")
 
 // FollowPayments passes handleHistory the payments after checkpoint afterNumber, oldest first and each once, a few seconds after they are final.
-// Store Closing.Checkpoint together with their effects, and pass it as afterNumber after a restart. An idle account gets an empty History every 10 s.
-// Opening.SnapshotRoot always equals the previous Closing.SnapshotRoot; after a restart, the caller must compare them.
+// Store Closing.Checkpoint and Closing.SnapshotRoot together with their effects, and pass them to ResumePayments after a restart. An idle account gets an empty History every 10 s.
+// Opening.SnapshotRoot always equals the previous Closing.SnapshotRoot.
 //
 // It uses the gateways in archive mode in turn, and outlasts their outages. It returns the error of ctx or of handleHistory, ErrHistoryReplaced,
 // or the failures of all gateways. That is if each has refused the request or sent a false proof twice in a row,
 // or if an archive has denied the access twice in a row and no gateway has accepted it since.
 // The denial of an archive that is behind the follower's checkpoint counts as an outage.
 func (c *Client) FollowPayments(ctx context.Context, access ReadAccess, afterNumber uint64, handleHistory func(*History) error) error {
+	return c.ResumePayments(ctx, access, afterNumber, payment.Hash{}, handleHistory)
+}
+
+// ResumePayments is FollowPayments that also returns ErrHistoryReplaced if checkpoint afterNumber does not have closingRoot, unless that is zero.
+func (c *Client) ResumePayments(ctx context.Context, access ReadAccess, afterNumber uint64, closingRoot payment.Hash, handleHistory func(*History) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.lifetime, func() { cancel(nil) })()
 	failures := make(archiveFailures, len(c.config.Gateways))
-	var closingRoot *payment.Hash
 	checkOpening := func(root payment.Hash) error {
-		if closingRoot != nil && root != *closingRoot {
-			cancel(fmt.Errorf("%w: checkpoint %d has the snapshot root %s, expected %s", ErrHistoryReplaced, afterNumber, root, *closingRoot))
+		if closingRoot != (payment.Hash{}) && root != closingRoot {
+			cancel(fmt.Errorf("%w: checkpoint %d has the snapshot root %s, expected %s", ErrHistoryReplaced, afterNumber, root, closingRoot))
 		}
 		return context.Cause(ctx)
 	}
@@ -45,7 +49,7 @@ func (c *Client) FollowPayments(ctx context.Context, access ReadAccess, afterNum
 		if err := c.recordHistory(history); err != nil {
 			return markUnproven(err)
 		}
-		afterNumber, closingRoot = history.Closing.Checkpoint, new(history.Closing.SnapshotRoot)
+		afterNumber, closingRoot = history.Closing.Checkpoint, history.Closing.SnapshotRoot
 		return handleHistory(history)
 	}
 	for ctx.Err() == nil {

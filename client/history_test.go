@@ -171,6 +171,23 @@ func newForkedArchives(t *testing.T) (lost, restored *archiveFixture) {
 	return lost, restored
 }
 
+// KB1790
+func TestResumedFollowerReportsAReplacedHistory(t *testing.T) {
+	lost, restored := newForkedArchives(t)
+	reported := requireValue(lost.followOnce(lost.createClient(lost.startGateway(lost.server))))
+	resumeFrom := func(root payment.Hash) error {
+		restarted := restored.createClient(restored.startGateway(restored.server))
+		return restarted.ResumePayments(t.Context(), newOperatorAccess(reported.Address), reported.Closing.Checkpoint, root, func(history *History) error {
+			reported.Closing.SnapshotRoot = history.Opening.SnapshotRoot
+			return errOmittedCheckpoints
+		})
+	}
+	require.ErrorIs(t, resumeFrom(reported.Closing.SnapshotRoot), ErrHistoryReplaced)
+	require.ErrorIs(t, resumeFrom(payment.Hash{}), errOmittedCheckpoints)
+	require.ErrorIs(t, resumeFrom(reported.Closing.SnapshotRoot), errOmittedCheckpoints, "control with the root of the restored chain")
+}
+
+// The caller has stored no snapshot root.
 func TestRestartedFollowerReportsAReplacedHistory(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB1790", "has omitted checkpoints") {
 		return

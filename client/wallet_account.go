@@ -55,11 +55,14 @@ func (w *Wallet) collectAccountClaims(ctx context.Context) (read walletstate.Acc
 
 // proveAccount returns the newest verified account once it has reached task.MinSequence and task.MinCheckpoint, or when ctx ends.
 func (w *Wallet) proveAccount(ctx context.Context, task *walletstate.Task) (proven walletstate.AccountProofEnded) {
-	c := w.config.Client
+	c, expectedCheckpoint := w.config.Client, task.ExpectedCheckpoint
 	for minCheckpoint := uint64(1); ctx.Err() == nil; sleepFor(ctx, pollInterval) {
 		account, err := c.GetCertifiedAccount(ctx, w.config.Key.GetAddress(), minCheckpoint)
 		if err != nil || !account.IsVerified && !c.config.TrustGateways {
 			continue
+		}
+		if account.hasCurrentCheckpoint && account.Checkpoint.Number < expectedCheckpoint {
+			account, expectedCheckpoint = w.refuteRestore(ctx, account, expectedCheckpoint), 0
 		}
 		proven = walletstate.AccountProofEnded{
 			NextSequence: account.NextSequence, Checkpoint: account.Checkpoint.Number, IsCurrent: account.hasCurrentCheckpoint,
@@ -71,4 +74,18 @@ func (w *Wallet) proveAccount(ctx context.Context, task *walletstate.Task) (prov
 		minCheckpoint = max(proven.Checkpoint+1, task.MinCheckpoint) // Otherwise one gateway could use up the timeout with older ones.
 	}
 	return proven
+}
+
+// refuteRestore returns the account in a checkpoint from expectedCheckpoint on, or else earlier.
+// To a device with a slow clock, a replayed checkpoint is current, like that of a restored network.
+func (w *Wallet) refuteRestore(ctx context.Context, earlier Account, expectedCheckpoint uint64) Account {
+	ctx, cancel := context.WithTimeout(ctx, walletstate.QueryTimeout)
+	defer cancel()
+	for ; ctx.Err() == nil; sleepFor(ctx, pollInterval) {
+		if later, err := w.config.Client.GetCertifiedAccount(ctx, w.GetAddress(), expectedCheckpoint); err == nil && later.IsVerified {
+			return later
+		}
+	}
+	earlier.hasCurrentCheckpoint = !errors.Is(ctx.Err(), context.Canceled)
+	return earlier
 }

@@ -84,15 +84,25 @@ func newStatementListCommand() *cobra.Command {
 func newStatementFollowCommand() *cobra.Command {
 	var options historyOptions
 	var firstNumber uint64
+	var rootText string
 	command := &cobra.Command{
 		Use:   "follow ADDRESS --grant FILE",
 		Short: "Print an account's payments as they are certified, each once and proven to be complete",
 		Long: `Print the payments of an account from the validators in archive mode, until an interrupt.
-Each group of payments ends with the --from that resumes after it. With --json, a group is
-one object, whose closing.checkpoint precedes that number, and an idle account gets one every 10 s.
+Each group of payments ends with the --from and the --snapshot-root that resume after it. With the root,
+the command fails if a restore of the network has replaced the reported checkpoints. With --json, a group is
+one object, whose closing has that root and the checkpoint before --from, and an idle account gets one every 10 s.
 While no archive delivers, the cause goes to stderr once a minute.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			var root payment.Hash
+			if command.Flags().Changed("snapshot-root") {
+				if err := root.UnmarshalText([]byte(rootText)); err != nil {
+					return cli.NewUsageError("--snapshot-root: %v", err)
+				} else if firstNumber == 0 {
+					return cli.NewUsageError("--snapshot-root needs the --from that was printed with it")
+				}
+			}
 			warnings := rate.Sometimes{Interval: time.Minute}
 			options.onFollowFailure = func(err error) {
 				warnings.Do(func() { command.PrintErrf("warning: no archive delivers, trying again: %v\n", err) })
@@ -106,12 +116,13 @@ While no archive delivers, the cause goes to stderr once a minute.`,
 					firstNumber = latest.Number + 1
 				}
 				command.PrintErrf("following from checkpoint %d\n", firstNumber)
-				err := session.FollowPayments(command.Context(), access, firstNumber-1, func(history *client.History) error {
+				err := session.ResumePayments(command.Context(), access, firstNumber-1, root, func(history *client.History) error {
 					if len(history.Payments) == 0 && !cli.IsJSON(command) {
 						return nil
 					}
 					return cli.Print(command, history, formatHistoryRows(history)+
-						fmt.Sprintf("balance %s; resume with --from %d", payment.FormatAmount(history.Closing.Balance), history.Closing.Checkpoint+1))
+						fmt.Sprintf("balance %s; resume with --from %d --snapshot-root %s",
+							payment.FormatAmount(history.Closing.Balance), history.Closing.Checkpoint+1, history.Closing.SnapshotRoot))
 				})
 				if command.Context().Err() != nil {
 					return nil
@@ -123,5 +134,6 @@ While no archive delivers, the cause goes to stderr once a minute.`,
 	options.addFlags(command, client.DefaultTimeout)
 	options.addAccessFlags(command)
 	command.Flags().Uint64Var(&firstNumber, "from", 0, "first checkpoint; 1 lists all payments (default: the next one)")
+	command.Flags().StringVar(&rootText, "snapshot-root", "", "expected snapshot root of the checkpoint before --from")
 	return command
 }

@@ -90,6 +90,13 @@ func TestFollowPrintsEachPaymentOnceAcrossAnOutage(t *testing.T) {
 	require.EqualValues(t, 50, history.Closing.Balance)
 	require.NoError(t, follower.Process.Signal(os.Interrupt))
 	require.NoError(t, follower.Wait())
+
+	// KB1790
+	history.Closing.SnapshotRoot[0]++
+	resumed := runVoltra(t, b.listReadArguments("follow", "--from", fmt.Sprint(history.Closing.Checkpoint+1),
+		"--snapshot-root", history.Closing.SnapshotRoot.String(), "--genesis", b.GetManifest().GenesisPath)...)
+	require.NotZero(t, resumed.exitCode)
+	require.Contains(t, resumed.stderr, client.ErrHistoryReplaced.Error())
 }
 
 func TestAuditorVerifiesAStatementOffline(t *testing.T) {

@@ -46,6 +46,7 @@ func (m *Machine) startAccountProof(minSequence uint64, timeout time.Duration) {
 func (m *Machine) startProofTask(task Task) {
 	if !m.account.isProving {
 		m.account.isProving, task.Kind = true, TaskProveAccount
+		task.ExpectedCheckpoint = max(m.counters.ProvenCheckpoint, m.counters.HighestEpoch, maxEpochLag) - maxEpochLag
 		m.actions.Tasks = append(m.actions.Tasks, task)
 	}
 }

@@ -165,6 +165,8 @@ type Task struct {
 	IsReported bool
 	// MinSequence and MinCheckpoint are the next sequence number and the checkpoint for which TaskProveAccount waits.
 	MinSequence, MinCheckpoint uint64
+	// ExpectedCheckpoint is the lowest current checkpoint that shows no restore. After a lower one, TaskProveAccount asks all gateways for it.
+	ExpectedCheckpoint uint64
 }
 
 // Reply is the state of a call.

@@ -102,6 +102,7 @@ func convertTask(task Task) any {
 	converted := traceObject{
 		"kind": taskNames[task.Kind], "id": task.ID, "call": task.Call, "timeoutMillis": task.Timeout.Milliseconds(), "graceMillis": task.GracePeriod.Milliseconds(),
 		"isExpired": task.IsExpired, "isReported": task.IsReported, "minSequence": task.MinSequence, "minCheckpoint": task.MinCheckpoint, "checksAmount": task.ChecksAmount,
+		"expectedCheckpoint": task.ExpectedCheckpoint,
 	}
 	if task.Kind < TaskReadAccount {
 		converted["signed"] = json.RawMessage(task.Signed.AppendJSON(nil))

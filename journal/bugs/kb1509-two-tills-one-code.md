@@ -4,14 +4,17 @@
 
 **Cause.** A payment names its request and no till.
 
-**No till can fix it alone.** Two tills with the same request and starts receive the same proofs, and each receives what it would receive alone. A till that is alone must accept, so both accept.
+**Tills that share nothing cannot fix it.** Two tills with the same request and starts receive the same proofs, and each receives what it would receive alone. A till that is alone must accept, so both accept.
 Something that both can write must therefore choose one. Even that cannot know at which till the customer stands, so it would give half of such sales to the wrong till.
 
 | Option | Verdict, by reasoning |
 |---|---|
 | A file of accepted IDs | It covers only tills on one host |
+| An authenticated claim service of the shop, like the refund service | A fix that is left. It covers several hosts and lets only one till accept, though not always the right one. It was not built |
 | A gateway gives the payment to the first wait | Tills ask different gateways, and anyone who can read the code could take the sale from the real till |
 | The till claims the payment on the ledger | It needs a key and a second payment for each sale, and still chooses the till at random |
 | A reference for each till | It works, and is what the manual directs. The printed code itself must differ, which no software at the till can check |
+
+**Review.** A model found that the argument holds for tills that share nothing, and added the claim service.
 
 **Test.** Expected to fail: `TestOnePaymentPaysOnlyOneOfTwoTills`.

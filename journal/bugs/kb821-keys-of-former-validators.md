@@ -4,7 +4,7 @@
 
 **Cause.** A terminal trusts the keys of the configurations that it knows, and removed keys stay valid for their own epochs.
 
-| Trigger | Why no rule removes it |
+| Trigger | Why no rule of the terminal removes it |
 |---|---|
 | (a) Liars and leaked keys are f+2, or 420 of 2,000, and the terminal has not heard of the change | They send what that configuration would send if it had never ended. The terminal must accept that, or fail in a network without changes. A shorter period than 7 days only moves the limit |
 | (b) Over two fifths of a past configuration, and a terminal without a later state | The same: they sign an update of their own. Only a state from a trusted source tells the two chains apart |
@@ -15,5 +15,8 @@
 **Failed attempt.** For the other sales, a build rejected every receipt of an earlier configuration. By (c), that rejects the honest ones too: after any change of the validators, no archive could prove an earlier payment of such a sale, and a till that repeats a submission would never get its outcome. It was not kept.
 
 **A fix that is left** for (c) with a connection is an accumulator of all snapshot roots in the header, so that the present validators vouch for an old one. It changes the header, the images and the archives, and was not built.
+
+**Review.** A model found that the argument holds for (a), if the terminal hears only the adversary, and for (b). It named further partial fixes, none of which was built.
+A validator could erase a retired key itself, which is now a manual step, or keys could evolve; both cover only later leaks. For (b), a recent state could ship with the genesis.
 
 **Tests.** `TestRetiredQuorumCannotPayALaterRequest` and `TestRetiredQuorumCannotProveACurrentAccountOrCheckpoint`. Expected to fail: `TestLiarsAndTwoRetiredKeysCannotAttestBeforeAnUpdate`, `TestRetiredKeysCannotMisleadATerminalWithoutAState` and `TestRetiredQuorumCannotForgeAReceipt`.

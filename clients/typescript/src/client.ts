@@ -243,10 +243,11 @@ export class Client {
    * Passes onHistory the payments after afterCheckpoint, oldest first and each once, and awaits its result. Store closing.checkpoint with their
    * effects, and resume from it. It uses the archives in turn, outlasts their outages, and resolves when signal aborts. It throws the
    * error of onHistory, a HistoryReplacedError, or an AggregateError. That is if each gateway has refused the request or sent a false proof twice in a row,
-   * or if an archive has denied the access twice in a row and no gateway has accepted it since. After a restart, compare opening.snapshotRoot with the stored closing one.
+   * or if an archive has denied the access twice in a row and no gateway has accepted it since. After a restart, pass the stored closing.snapshotRoot in options.
    */
   async followPayments(access: ReadAccess, afterCheckpoint: number, onHistory: (history: History) => unknown, options: FollowOptions = {}): Promise<void> {
     if (!Number.isSafeInteger(afterCheckpoint) || afterCheckpoint < 0) throw new RangeError("afterCheckpoint must be an integer of at least 0");
+    if (options.snapshotRoot !== undefined && !/^[0-9a-f]{64}$/.test(options.snapshotRoot)) throw new RangeError("snapshotRoot must be 64 lowercase hexadecimal digits");
     return followHistory(this.#context.updater, [...this.#context.ranking.gateways], access, afterCheckpoint, onHistory, options);
   }
 

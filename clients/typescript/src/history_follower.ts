@@ -19,6 +19,8 @@ export class HistoryReplacedError extends Error {
 
 export interface FollowOptions {
   signal?: AbortSignal;
+  /** The stored closing.snapshotRoot of the checkpoint from which the follower resumes. Another root causes a HistoryReplacedError. */
+  snapshotRoot?: string;
   /** Gets the failure of each gateway, at most once a second, while none delivers and the follower keeps trying. */
   onFailure?: (error: AggregateError) => void;
 }
@@ -57,10 +59,9 @@ class ArchiveFailure {
 }
 
 export async function followHistory(
-  updater: Updater, gateways: readonly string[], access: ReadAccess, afterNumber: number, onHistory: (history: History) => unknown, { signal, onFailure }: FollowOptions,
+  updater: Updater, gateways: readonly string[], access: ReadAccess, afterNumber: number, onHistory: (history: History) => unknown, { signal, onFailure, snapshotRoot: closingRoot }: FollowOptions,
 ): Promise<void> {
   const failures = gateways.map((gateway) => new ArchiveFailure(gateway));
-  let closingRoot: string | undefined;
   const checkOpening = (snapshotRoot: string) => {
     if (closingRoot === undefined || snapshotRoot === closingRoot) return;
     throw new HistoryReplacedError("the network has replaced checkpoints that were already reported; compare the stored payments with a new statement before following again: " +

@@ -27,6 +27,14 @@ test("a follower reports a replaced history (KB1773)", async (context) => {
   await assert.rejects(followResults(context, [ARCHIVE], (_, afterNumber) => histories[afterNumber], onHistory), HistoryReplacedError);
 });
 
+test("a resumed follower reports a replaced history (KB1790)", async (context) => {
+  const [storedRoot, otherRoot] = ["a".repeat(64), "b".repeat(64)];
+  const resumeFrom = (snapshotRoot) => followResults(context, [ARCHIVE], () => createHistory(0, storedRoot, "c"), () => assert.fail("delivered"), { snapshotRoot }).finally(() => context.mock.reset());
+  await assert.rejects(resumeFrom(otherRoot), HistoryReplacedError);
+  await assert.rejects(resumeFrom(storedRoot), /delivered/);
+  await assert.rejects(resumeFrom("a"), RangeError);
+});
+
 test("a follower reports a restore that has lost its account (KB2008)", async (context) => {
   context.mock.method(globalThis, "fetch", async (url) => (url.includes("/balances/") ? Response.json(certifyHeader({ number: 1 })) : new Response("")));
   const { readStream } = ArchiveReader.prototype;

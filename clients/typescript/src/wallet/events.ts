@@ -100,6 +100,8 @@ export interface ProofTask {
   timeoutMillis: number;
   minSequence: number;
   minCheckpoint: number;
+  /** The lowest current checkpoint that shows no restore. After a lower one, the task asks all gateways for it. */
+  expectedCheckpoint: number;
 }
 
 /** The host reports the end of each task exactly once. */

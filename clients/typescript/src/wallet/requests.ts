@@ -99,17 +99,36 @@ export class WalletRequests {
   }
 
   /** Returns the newest verified account once it has reached both minimums, or when signal aborts. */
-  async proveAccount({ minSequence, minCheckpoint, timeoutMillis }: ProofTask, signal: AbortSignal): Promise<AccountProof> {
+  async proveAccount({ minSequence, minCheckpoint, expectedCheckpoint, timeoutMillis }: ProofTask, signal: AbortSignal): Promise<AccountProof> {
     let proven: AccountProof = { nextSequence: 0, checkpoint: 0, isCurrent: false, timeMillis: 0 };
     for (let nextCheckpoint = 1; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
-      const account = await queryCertifiedAccount(this.createReader(timeoutMillis, signal), this.key.address, nextCheckpoint).catch(() => undefined);
-      if (!account?.isVerified) continue;
+      let account = await this.#queryAccount(nextCheckpoint, timeoutMillis, signal);
+      if (!account) continue;
+      if (account.hasCurrentCheckpoint && account.checkpoint!.number < expectedCheckpoint) { // To a slow clock, a replayed checkpoint looks like that of a restored network.
+        [account, expectedCheckpoint] = [(await this.#awaitAccount(expectedCheckpoint, signal)) ?? account, 0];
+      }
       const { number, cutoffMillis } = account.checkpoint!;
       proven = { nextSequence: Number(account.nextSequence), checkpoint: number, isCurrent: account.hasCurrentCheckpoint === true, timeMillis: cutoffMillis, hasLaterPayments: Boolean(account.pendingCheckpoint) };
       if (proven.nextSequence >= minSequence && proven.checkpoint >= minCheckpoint) break;
       nextCheckpoint = Math.max(proven.checkpoint + 1, minCheckpoint); // Otherwise one gateway could use up the timeout with older ones.
     }
     return proven;
+  }
+
+  /** Returns only a verified account. */
+  #queryAccount(minCheckpoint: number, timeoutMillis: number, signal: AbortSignal) {
+    return queryCertifiedAccount(this.createReader(timeoutMillis, signal), this.key.address, minCheckpoint).then((account) => (account.isVerified ? account : undefined), () => undefined);
+  }
+
+  /** Repeats #queryAccount for QUERY_TIMEOUT_MILLIS. */
+  #awaitAccount(minCheckpoint: number, outerSignal: AbortSignal) {
+    return runWithTimeout(QUERY_TIMEOUT_MILLIS, outerSignal, async (signal) => {
+      for (; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
+        const account = await this.#queryAccount(minCheckpoint, QUERY_TIMEOUT_MILLIS, signal);
+        if (account) return account;
+      }
+      return undefined;
+    });
   }
 
   /** It never rejects. */

@@ -56,7 +56,8 @@ export function startAccountRead(m: WalletState): void {
 }
 
 export function startProof(m: WalletState, fields: Partial<ProofTask> = {}): void {
-  if (!m.account.isProving) m.actions.tasks.push({ kind: "proveAccount", timeoutMillis: QUERY_TIMEOUT_MILLIS, minSequence: 0, minCheckpoint: 0, ...fields });
+  const expectedCheckpoint = Math.max(m.counters.provenCheckpoint, m.counters.highestEpoch, MAX_EPOCH_LAG) - MAX_EPOCH_LAG;
+  if (!m.account.isProving) m.actions.tasks.push({ kind: "proveAccount", timeoutMillis: QUERY_TIMEOUT_MILLIS, minSequence: 0, minCheckpoint: 0, expectedCheckpoint, ...fields });
   m.account.isProving = true;
 }
 

@@ -146,6 +146,8 @@ export class Client {
     async followPayments(access, afterCheckpoint, onHistory, options = {}) {
         if (!Number.isSafeInteger(afterCheckpoint) || afterCheckpoint < 0)
             throw new RangeError("afterCheckpoint must be an integer of at least 0");
+        if (options.snapshotRoot !== undefined && !/^[0-9a-f]{64}$/.test(options.snapshotRoot))
+            throw new RangeError("snapshotRoot must be 64 lowercase hexadecimal digits");
         return followHistory(this.#context.updater, [...this.#context.ranking.gateways], access, afterCheckpoint, onHistory, options);
     }
     async getLatestCheckpoint(options = {}) {

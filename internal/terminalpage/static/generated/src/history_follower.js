@@ -35,9 +35,8 @@ class ArchiveFailure {
         [this.error, this.#lastingCount] = [undefined, 0];
     }
 }
-export async function followHistory(updater, gateways, access, afterNumber, onHistory, { signal, onFailure }) {
+export async function followHistory(updater, gateways, access, afterNumber, onHistory, { signal, onFailure, snapshotRoot: closingRoot }) {
     const failures = gateways.map((gateway) => new ArchiveFailure(gateway));
-    let closingRoot;
     const checkOpening = (snapshotRoot) => {
         if (closingRoot === undefined || snapshotRoot === closingRoot)
             return;

@@ -80,12 +80,15 @@ export class WalletRequests {
             void Promise.allSettled(this.context.ranking.gateways.slice(0, QUERY_FANOUT).map(askGateway)).then(() => resolve({ isAnswered: emptyCount > 0 }));
         }));
     }
-    async proveAccount({ minSequence, minCheckpoint, timeoutMillis }, signal) {
+    async proveAccount({ minSequence, minCheckpoint, expectedCheckpoint, timeoutMillis }, signal) {
         let proven = { nextSequence: 0, checkpoint: 0, isCurrent: false, timeMillis: 0 };
         for (let nextCheckpoint = 1; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
-            const account = await queryCertifiedAccount(this.createReader(timeoutMillis, signal), this.key.address, nextCheckpoint).catch(() => undefined);
-            if (!account?.isVerified)
+            let account = await this.#queryAccount(nextCheckpoint, timeoutMillis, signal);
+            if (!account)
                 continue;
+            if (account.hasCurrentCheckpoint && account.checkpoint.number < expectedCheckpoint) {
+                [account, expectedCheckpoint] = [(await this.#awaitAccount(expectedCheckpoint, signal)) ?? account, 0];
+            }
             const { number, cutoffMillis } = account.checkpoint;
             proven = { nextSequence: Number(account.nextSequence), checkpoint: number, isCurrent: account.hasCurrentCheckpoint === true, timeMillis: cutoffMillis, hasLaterPayments: Boolean(account.pendingCheckpoint) };
             if (proven.nextSequence >= minSequence && proven.checkpoint >= minCheckpoint)
@@ -93,6 +96,19 @@ export class WalletRequests {
             nextCheckpoint = Math.max(proven.checkpoint + 1, minCheckpoint);
         }
         return proven;
+    }
+    #queryAccount(minCheckpoint, timeoutMillis, signal) {
+        return queryCertifiedAccount(this.createReader(timeoutMillis, signal), this.key.address, minCheckpoint).then((account) => (account.isVerified ? account : undefined), () => undefined);
+    }
+    #awaitAccount(minCheckpoint, outerSignal) {
+        return runWithTimeout(QUERY_TIMEOUT_MILLIS, outerSignal, async (signal) => {
+            for (; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
+                const account = await this.#queryAccount(minCheckpoint, QUERY_TIMEOUT_MILLIS, signal);
+                if (account)
+                    return account;
+            }
+            return undefined;
+        });
     }
     async runPaymentTask(task, signal, onGap) {
         if (task.checksAmount)

@@ -50,8 +50,9 @@ export function startAccountRead(m) {
     m.account.isReading = true;
 }
 export function startProof(m, fields = {}) {
+    const expectedCheckpoint = Math.max(m.counters.provenCheckpoint, m.counters.highestEpoch, MAX_EPOCH_LAG) - MAX_EPOCH_LAG;
     if (!m.account.isProving)
-        m.actions.tasks.push({ kind: "proveAccount", timeoutMillis: QUERY_TIMEOUT_MILLIS, minSequence: 0, minCheckpoint: 0, ...fields });
+        m.actions.tasks.push({ kind: "proveAccount", timeoutMillis: QUERY_TIMEOUT_MILLIS, minSequence: 0, minCheckpoint: 0, expectedCheckpoint, ...fields });
     m.account.isProving = true;
 }
 export function proveClosed(m, open, timeoutMillis) {
