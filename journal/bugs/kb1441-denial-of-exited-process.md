@@ -16,5 +16,6 @@ So only an operator can end the wait, and the diagnosis names S. If its disk is 
 
 **Review.** A model has reviewed the argument, by reading. It covers a killed process, and not an orderly exit or a failed load. A last message would tell those from a pause or a cut, and with `--skip-offline` it could withdraw the answer: S is then offline, which is the loss that the flag accepts.
 That is a trade-off, because a process that stops for a restart sends the same message, and its operator can have started it in order to save its payments. It was not built.
+It also needs a new field: the answer of a loading process equals that of a survivor with a veto, which a later exit must not withdraw.
 
 **Test.** Expected to fail: `TestDenialOfAnExitedProcessEnds`.
