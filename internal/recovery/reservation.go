@@ -211,13 +211,15 @@ func (m *Machine) tickReservation(now time.Time) {
 	m.requestShortAcks(now)
 }
 
-// getRetryInterval returns the time between two passes for one reservation. A voter with a partial sample waits for
-// longer than the queues of a congestion, which its repeated requests and their acks would otherwise sustain.
+// getRetryInterval returns the time between two passes for one reservation. Many missing acks indicate a congestion,
+// which repeated requests would sustain. So a voter with a partial sample waits in proportion to them.
 func (m *Machine) getRetryInterval() time.Duration {
-	if m.isVoting() && !m.parameters.IsSampleComplete() {
-		return sampledRetryInterval
+	interval, quorum := max(reservationRetryInterval, m.getPassDuration()), m.parameters.Quorum
+	if !m.isVoting() || m.parameters.IsSampleComplete() {
+		return interval
 	}
-	return max(reservationRetryInterval, m.getPassDuration())
+	missingCount := quorum - m.reservations.ackCounts[m.getOwnReservedEpoch()]
+	return max(interval, sampledRetryInterval*time.Duration(missingCount)/time.Duration(quorum))
 }
 
 // getPassDuration returns the time over which one request to each validator is spread.

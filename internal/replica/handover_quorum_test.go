@@ -2,12 +2,14 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -72,6 +74,10 @@ func TestGaplessHandoverHasNoEpochWithBothKeys(t *testing.T) {
 			case next.from == newKeyID && isBinding(next.payload):
 				firstNewNumber = min(firstNewNumber, number)
 			}
+			require.True(t, running.isReady(), "another validator is ready throughout")
+			if header := running.header; header.Number+membership.RetirementLeadEpochs >= n.boundary && header.Number <= n.boundary {
+				require.NotContains(t, slices.Concat(header.Schedule.Batchers[0], header.Schedule.Batchers[1], header.Schedule.Leaders), protocol.ValidatorIndex(oldKeyID))
+			}
 			return false
 		}
 		for number := n.boundary - membership.RetirementLeadEpochs - 1; number < n.boundary; number++ {
@@ -97,6 +103,7 @@ func TestGaplessHandoverHasNoEpochWithBothKeys(t *testing.T) {
 		require.Equal(t, n.boundary-1, lastOldNumber)
 		require.GreaterOrEqual(t, firstNewNumber, n.boundary+2, "the new key has left the normal path in a running network")
 		require.Zero(t, n.hosts[newKeyID].disk.staleMarkNumber)
+		require.False(t, n.hosts[newKeyID].config.isConfirmedCandidate, "the confirmation covers a later Replica")
 	})
 }
 

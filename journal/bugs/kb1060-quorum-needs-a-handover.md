@@ -19,3 +19,5 @@ Any other new key is stale as before, because its disk can be an image.
 **Cost.** Such a bare quorum answers no read from B-5 until the new key votes, which is 10 s after B. That quorum ran only with 12 replicas in virtual time. The simulator found no violation in 40 seeds of two handovers, with double spends and three random faults at each boundary.
 
 **Tests.** `TestQuorumThatNeedsTheSeatOfAHandoverReachesItsBoundary`, `TestGaplessHandoverHasNoEpochWithBothKeys`, `TestNewKeyThatRestartsAfterItsDeclarationIsStale`, `TestOldKeyAcksOnlyWhatItsSuccessorClaims` and `TestConfirmedCandidateClaimsTheAcksOfItsOldKey`.
+
+A reviewer's lead is open: a retiring key answers no progress request, so if it is the only survivor, the others can be slow to learn of its checkpoints.

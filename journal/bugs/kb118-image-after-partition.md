@@ -23,5 +23,6 @@ With a second validator killed in the run above, payments resumed after 98 s. A 
 
 **Cost.** Such a validator has no record of the skipped payments. In a bare quorum, it votes 10 s after the download.
 
-**Tests.** `TestValidatorThatTheQuorumNeedsCatchesUpWithinAMinute`, `TestBareQuorumOfSixResumesAfterAVotersStateSync`, which replaces a test of the second condition, `TestValidatorThatWasCutOffForLongCompletesABareQuorum` and `TestValidatorThatWasCutOffAsksForAnImageIfThatIsShorter`.
+**Tests.** `TestValidatorThatTheQuorumNeedsCatchesUpWithinAMinute`, `TestBareQuorumOfSixResumesAfterAVotersStateSync`, which replaces `TestVoterTakesNoImageIfABareQuorumCannotConfirmIt`, `TestValidatorThatWasCutOffForLongCompletesABareQuorum` and `TestValidatorThatWasCutOffAsksForAnImageIfThatIsShorter`.
 The latter replaces an expected failure that demanded an image although its replay took no time, which only the undone fix could pass.
+No test runs the path through the node's session, and the slow replay of a bare quorum has not run on processes.

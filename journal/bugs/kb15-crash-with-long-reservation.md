@@ -28,7 +28,8 @@ So up to about 500 validators the rule would be affordable.
 
 **Second fix** (`membership/configuration.go`, `recovery/reservation.go`). From wire version 10 on, networks of up to 512 validators reserve each checkpoint. The version changes at a drain, which begins new reservations, so nothing is migrated.
 Handovers needed three additions: the lag limit for these reservations too, new acks for one beyond what a new key claims, and a reservations file after a new key's recovery.
-A burst of requests after each checkpoint delayed the rounds, so they are 2 ms apart, and end with the quorum. Repeating them every 260 ms sustained a congestion of 130 validators (`TestStatusesDoNotSustainACongestion`), so a voter repeats them after 2 s. The figures below precede that change.
+A burst of requests after each checkpoint delayed the rounds, so they are 2 ms apart, and end with the quorum. Repeating them every 260 ms sustained a congestion of 130 validators (`TestStatusesDoNotSustainACongestion`), and repeating them after 2 s stalled a bare quorum (`TestLargeNetworkKeepsTheLatencyWith38PercentCutOff`). So a voter waits for up to 2 s, in proportion to the missing acks.
+The figures below precede that change. Over the eight seeds of the second test, the p99 is 1.50 to 1.78 s, and with long reservations 1.32 to 1.77 s.
 
 One simulator run each of 512 validators, 8 to a machine, at 100 payments/s for 8 s:
 

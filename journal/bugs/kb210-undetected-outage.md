@@ -18,5 +18,6 @@ A running leader gets one request from each validator. This ran with five replic
 
 **Still open.** A faulty leader answers the echo, and its view takes the whole timeout of up to 50 s. It looks like an honest leader in a slow network, and liars can feign a return, which is why the attempt above failed.
 After an outage of 30 minutes among five replicas, the checkpoint came 46 s after the return. `TestFaultyLeaderDelaysNoCheckpointBy30SecondsAfterAnUndetectedOutage` is expected to fail.
+That is one failed attempt, and no proof. Nothing was tried for the 10 s of each absent leader, or for a validator that receives nothing in a network above 128.
 
 **Tests.** `TestLongViewEndsEarlyOnlyIfItsLeaderSendsNoEcho`, `TestViewTimeoutIsResetAfterOutageWithOneWayCut` and `TestViewTimeoutIsResetAfterOutageWithLiar`.

@@ -52,7 +52,7 @@ Trusting a fencing register was built, and [undone](kb1921-register-replaced-a-r
 
 **Still open.** These wait unmarked, name the cause, and resume with more validators or `vouch --disk-is-current`:
 
-- *A quorum needs an unconfirmed disk right after an upgrade or a restart of all.* Any rule that resumes there loses the payments of KB173. `TestQuorumResumesAfterAnUpgradeWithALaggingDisk` is expected to fail.
+- *A quorum needs an unconfirmed disk right after an upgrade or a restart of all.* Any rule that resumes there loses the payments of KB173. That run is beyond f, so for one disk this is a choice, and no proof. `TestQuorumResumesAfterAnUpgradeWithALaggingDisk` is expected to fail.
 - *A quorum needs two unconfirmed disks, or one where n+f is odd* ([KB16](kb16-intact-disks-wait.md)). No fix is possible. Of ten validators, A and B stop early, and A to G start the new binary.
   In the other run, A and B went on voting, too far away to be in any certificate, finalized a payment with C, D and the three absent validators, and returned to images. C and D lie. The earlier version logged nothing about those votes at E, F or G,
   so the five honest validators have the same disks and messages in both runs. `TestQuorumResumesAfterAnUpgradeWithTwoLaggingDisks` is expected to fail.
@@ -60,6 +60,8 @@ Trusting a fencing register was built, and [undone](kb1921-register-replaced-a-r
   was acked only by P, the liars and the absent validators. With two validators like V, the same proof applies.
   Cosigning for a single one was built and rejected. With seven replicas and long reservations it resumed in 13 s of virtual time, but only if P stated its votes right after its restart, which is the cause of KB173. [KB15](kb15-crash-with-long-reservation.md) has a second reason.
   `TestQuorumResumesRightAfterAPeerHasReturnedFromACrash` is expected to fail.
+- *A peer has just returned from a stale disk, and lacks its tables.* No argument covers this with a reservation for each checkpoint, and no fix was tried. The peer could request its tables one checkpoint earlier.
+  For one waiting validator among 129 to 512, cosigning was not tried again, although KB15's reason against it no longer applies.
 - *A void without a proof is undetermined.* A cosigner cannot make the check of R15 for it.
 
 **Cost.** At 2,000 validators, one that returns from a crash or a stale disk fetches 40,000 datagrams of under 1 KB in about a minute, by calculation. The first vote after a recovery waits up to 1 s. Cosigning adds two message kinds, and permits proposals with one report fewer.
