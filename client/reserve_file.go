@@ -22,7 +22,8 @@ var (
 )
 
 // ReserveFile is the owner's side of one reserve. The file records each voucher before it leaves the process, so that no number
-// is signed twice. Keep exactly one copy: without a connection, an older one cannot tell its age. Calls can be concurrent, also from several processes.
+// is signed twice. Keep exactly one copy. On Linux, a copied or restored file signs no new voucher until an Open after the deadline;
+// elsewhere, or in a disk image, an older one cannot tell its age without a connection. Calls can be concurrent, also from several processes.
 type ReserveFile struct {
 	Path string
 	// Key is the owner's key, and signs the vouchers.
@@ -47,11 +48,16 @@ func (f ReserveFile) decodeState(content []byte) (*reserveState, error) {
 }
 
 func (f ReserveFile) loadState() (*reserveState, error) {
+	sealBefore, _ := statefile.ReadSeal(f.Path) // The read reports a missing file.
 	content, err := inputfile.ReadFile(f.Path, maxReserveFileBytes)
 	if err != nil {
 		return nil, err
 	}
-	return f.decodeState(content)
+	state, err := f.decodeState(content)
+	if seal, sealError := statefile.ReadSeal(f.Path); err == nil && sealError == nil && seal == sealBefore { // Otherwise an edit has replaced the file.
+		state.applySeal(seal)
+	}
+	return state, err
 }
 
 // editState stores the result of edit, unless that fails.
@@ -64,7 +70,7 @@ func (f ReserveFile) editState(edit func(*reserveState) error) (*reserveState, e
 
 // editOrCreateState is editState that starts from initial if there is no file.
 func (f ReserveFile) editOrCreateState(initial *reserveState, edit func(*reserveState) error) (state *reserveState, err error) {
-	err = statefile.Update(f.Path, 0o600, maxReserveFileBytes, func(content []byte) (_ []byte, err error) {
+	err = statefile.UpdateSealed(f.Path, 0o600, maxReserveFileBytes, func(content []byte, seal statefile.Seal) (_ statefile.Encoder, err error) {
 		if content == nil && initial != nil && initial.Checkpoint.Number == 0 {
 			state = new(*initial)
 		} else if content == nil {
@@ -75,10 +81,16 @@ func (f ReserveFile) editOrCreateState(initial *reserveState, edit func(*reserve
 		if f.Key.GetPublicKey() != state.Reserve.VoucherKey {
 			return nil, fmt.Errorf("the vouchers of %s need the key %s, not %s; another key needs its own reserve file", f.Path, state.Reserve.VoucherKey, f.Key.GetPublicKey())
 		}
-		if err := edit(state); err != nil {
+		isCopy := state.applySeal(seal)
+		if err := edit(state); err != nil && isCopy {
+			return nil, fmt.Errorf("%w: %s was copied or restored, so use its original, or open it again after the deadline", err, f.Path)
+		} else if err != nil {
 			return nil, err
 		}
-		return statefile.EncodeObject(state)
+		return func(seal statefile.Seal) ([]byte, error) {
+			state.Seal = seal
+			return statefile.EncodeObject(state)
+		}, nil
 	})
 	return state, err
 }

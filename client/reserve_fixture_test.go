@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/statefile"
 	"voltra.dev/voltra/payment"
 )
 
@@ -43,7 +44,9 @@ func (f *reserveFixture) getFile(name string) ReserveFile {
 }
 
 func (f *reserveFixture) copyFile(source, target string) {
-	require.NoError(f.t, os.WriteFile(f.getFile(target).Path, requireValue(os.ReadFile(f.getFile(source).Path)), 0o600))
+	state := requireValue(f.getFile(source).loadState())
+	state.Seal = "" // No seal shows the copy, as in a disk image.
+	require.NoError(f.t, os.WriteFile(f.getFile(target).Path, requireValue(statefile.EncodeObject(state)), 0o600))
 }
 
 // runCall gives the client and the call the same timeout. Without gateways, it uses a correct one.

@@ -25,6 +25,8 @@ type reserveState struct {
 	Format  string            `json:"format"`
 	Network payment.NetworkID `json:"network_id"`
 	Reserve payment.Reserve   `json:"reserve"`
+	// Seal is that of the file to which this state was written.
+	Seal statefile.Seal `json:"seal,omitempty"`
 	// Balance is that of Checkpoint.
 	Checkpoint payment.Checkpoint `json:"checkpoint"`
 	Balance    uint64             `json:"balance,string"`
@@ -260,10 +262,23 @@ func (s *reserveState) applyEvidence(evidence *reserveEvidence, now time.Time) (
 	s.recordCaptures(evidence)
 	s.Vouchers = slices.DeleteFunc(s.Vouchers, func(record voucherRecord) bool { return s.hasPassed(record.ExpiresAt) })
 	if hasOtherSigner = s.Lock == nil && (s.hasForeignLock(evidence, now) || s.hasForeignCapture(evidence)); hasOtherSigner {
-		s.Deadline, s.EarlierDeadlines = 0, nil
-		s.replaceEndorsement(nil)
+		s.stopSigning()
 	}
 	return hasOtherSigner
+}
+
+// stopSigning makes each lock in the ledger that of another file.
+func (s *reserveState) stopSigning() {
+	s.Deadline, s.EarlierDeadlines, s.Lock = 0, nil, nil
+	s.replaceEndorsement(nil)
+}
+
+// applySeal stops the signing of a copy, because its original can have signed further vouchers.
+func (s *reserveState) applySeal(actual statefile.Seal) (isCopy bool) {
+	if isCopy = s.Seal != "" && s.Seal != actual; isCopy {
+		s.stopSigning()
+	}
+	return isCopy
 }
 
 // hasForeignLock ignores the claim of a file that has lost against this one.

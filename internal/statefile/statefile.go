@@ -67,7 +67,21 @@ func CheckSingleName(info fs.FileInfo) error {
 
 // Update replaces the content of the file at path by the result of edit, unless that fails or changes nothing. It waits for
 // the lock, so concurrent updates see each other. The content is nil if there is no file, which is then created with mode.
-func Update(path string, mode fs.FileMode, maxBytes int64, edit func(content []byte) ([]byte, error)) (err error) {
+func Update(path string, mode fs.FileMode, maxBytes int64, edit func(content []byte) ([]byte, error)) error {
+	return UpdateSealed(path, mode, maxBytes, func(content []byte, _ Seal) (Encoder, error) {
+		edited, err := edit(content)
+		return func(Seal) ([]byte, error) { return edited, nil }, err
+	})
+}
+
+// Seal identifies the file of one write. It outlasts a rename, but no copy has it, except in a disk image or a snapshot of the file system.
+type Seal string
+
+// Encoder returns the content for the file that has seal.
+type Encoder func(seal Seal) ([]byte, error)
+
+// UpdateSealed is Update for content that holds the Seal of its own file. edit gets that of the present file.
+func UpdateSealed(path string, mode fs.FileMode, maxBytes int64, edit func(content []byte, seal Seal) (Encoder, error)) (err error) {
 	resolvedPath, err := ResolvePath(path)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -78,23 +92,35 @@ func Update(path string, mode fs.FileMode, maxBytes int64, edit func(content []b
 	}
 	defer func() { err = errors.Join(err, lock.Unlock()) }()
 	var content []byte
+	var seal Seal
 	info, err := os.Stat(resolvedPath)
 	if err == nil {
 		if err := CheckSingleName(info); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		mode = info.Mode().Perm()
-		content, err = inputfile.ReadFile(resolvedPath, maxBytes)
+		if seal, err = ReadSeal(resolvedPath); err == nil {
+			content, err = inputfile.ReadFile(resolvedPath, maxBytes)
+		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	edited, err := edit(content)
+	encode, err := edit(content, seal)
 	if err != nil {
+		return err
+	}
+	if edited, err := encode(seal); err != nil {
 		return err
 	} else if content != nil && bytes.Equal(edited, content) {
 		// The process that has written this content can have crashed before the rename was durable.
 		return atomicfile.SyncDirectory(filepath.Dir(resolvedPath))
 	}
-	return atomicfile.Replace(resolvedPath, mode, edited)
+	return atomicfile.ReplaceEncoded(resolvedPath, mode, func(temporaryPath string) ([]byte, error) {
+		seal, err := ReadSeal(temporaryPath)
+		if err != nil {
+			return nil, err
+		}
+		return encode(seal)
+	})
 }
