@@ -1,6 +1,8 @@
 package client
 
 import (
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,6 +29,13 @@ func (l *fakeLedger) passOutage(duration time.Duration) {
 	time.Sleep(3 * fakeEpochDuration)
 }
 
+// setGenesisWireVersion precedes all calls.
+func (f *reserveFixture) setGenesisWireVersion(version int) {
+	f.genesis.WireVersion = version
+	f.Network = requireValue(ParseNetwork(f.genesis.Encode()))
+	f.fakeLedger = newFakeLedger(f.fakeNetwork)
+}
+
 // KB1614
 func TestReserveKeepsItsExpiredVouchersDuringAGrace(t *testing.T) {
 	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
@@ -49,5 +58,38 @@ func TestDepotReportsNoExpiryDuringAGrace(t *testing.T) {
 		require.Contains(t, f.captureFares("journal", fares, routeRequests("/v1/payments", serveNothing, f.serveGateway)), "unknown")
 		f.passOutage(2 * time.Hour)
 		require.Equal(t, "captured 200", f.captureFares("journal", fares))
+	})
+}
+
+// KB2100
+func TestExpiredReserveOpensBesideASilentGateway(t *testing.T) {
+	for _, version := range []int{wire.Version9, wire.Version10} {
+		runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+			f.setGenesisWireVersion(version)
+			f.requireReserve("reserve", 2000, time.Hour)
+			require.Equal(t, "captured 200", f.captureFares("journal", []Fare{f.takeFare("reserve", 200)}))
+			expired := f.takeFare("reserve", 300)
+			time.Sleep(2 * time.Hour)
+			require.Equal(t, "lost expired 300", f.captureFares("journal", []Fare{expired}, f.serveGateway, serveNothing))
+			_, err := f.openReserve("reserve", 2000, time.Now().Add(testTerm), f.serveGateway, serveNothing)
+			require.NoError(t, err, "wire version %d", version)
+		})
+	}
+}
+
+// KB2101
+func TestGatewayCannotHideTheGrace(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.setGenesisWireVersion(wire.Version10)
+		f.requireReserve("reserve", 2000, time.Hour)
+		f.takeFare("reserve", 1500)
+		f.passOutage(2 * time.Hour)
+		graceAddress := payment.GetCaptureGraceAddress().String()
+		serveAbsence := func(writer http.ResponseWriter, request *http.Request) {
+			request.URL.Path = strings.Replace(request.URL.Path, graceAddress, payment.ComputeRegisterAddress(payment.Address{}, 1).String(), 1)
+			f.serveGateway(writer, request)
+		}
+		_, err := f.openReserve("reserve", 2000, time.Now().Add(testTerm), routeRequests(graceAddress, serveAbsence, f.serveGateway))
+		require.ErrorIs(t, err, ErrUnproven)
 	})
 }

@@ -25,6 +25,8 @@ type Network struct {
 	state           atomic.Pointer[networkState]
 	updateMutex     sync.Mutex
 	minFirstDeposit uint64
+	// genesisWireVersion is that of configuration 0.
+	genesisWireVersion int
 }
 
 // networkState is immutable. verifier is that of the latest configuration.
@@ -48,7 +50,7 @@ func newNetwork(g *genesis.Genesis, err error) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n, chain := &Network{minFirstDeposit: g.MinFirstDeposit}, trust.NewChain(g)
+	n, chain := &Network{minFirstDeposit: g.MinFirstDeposit, genesisWireVersion: g.WireVersion}, trust.NewChain(g)
 	n.state.Store(&networkState{trust.NewAnchor(chain, time.Now()), newVerifier(chain)})
 	return n, nil
 }
@@ -60,6 +62,11 @@ func newVerifier(chain *trust.Chain) *failover.Verifier {
 		NetworkID: chain.NetworkID, Keyring: latest.Keyring, ConfigurationHash: latest.Hash, Committee: params.ComputeCommitteeRule(count),
 		Thresholds: params.SelectThresholds(count, latest.AttestationThresholds), Cache: failover.NewSignatureCache(count),
 	}
+}
+
+// getWireVersion returns that of the latest verified configuration.
+func (n *Network) getWireVersion() int {
+	return cmp.Or(n.state.Load().GetLatest().ProtocolVersion, n.genesisWireVersion)
 }
 
 // GetID returns the hash of the genesis.

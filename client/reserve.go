@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/failover"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -98,9 +99,14 @@ func (c *Client) readAccountOrAbsence(ctx context.Context, address payment.Addre
 	return Account{}, errors.Join(fmt.Errorf("%w: %d gateways report that account %s does not exist, expected %d", ErrUnproven, reportCount, address, requiredCount), cause)
 }
 
-// readCaptureGrace returns the grace in a checkpoint of at least minCheckpoint.
+// readCaptureGrace returns the grace in a checkpoint of at least minCheckpoint, which is verified and has a locked reserve.
+// Its register exists from wire version 10 on. Before that, it is still read, because a copy of the genesis can omit wire_version.
 func (c *Client) readCaptureGrace(ctx context.Context, minCheckpoint uint64) (payment.CaptureGrace, error) {
-	register, err := c.readAccountOrAbsence(ctx, payment.GetCaptureGraceAddress(), minCheckpoint)
+	readRegister := c.readAccountAfter
+	if c.config.Network.getWireVersion() >= wire.Version10 {
+		readRegister = c.readExistingAccount
+	}
+	register, err := readRegister(ctx, payment.GetCaptureGraceAddress(), minCheckpoint)
 	return payment.DecodeCaptureGrace(register.NextSequence), err
 }
 

@@ -173,7 +173,9 @@ func (o *reserveOpening) readEvidence(ctx context.Context, previous endedPayment
 	}
 	register, err := readRegister(ctx, payment.ComputeRegisterAddress(address, payment.DeadlineRegister), evidence.account.Checkpoint.Number)
 	evidence.deadline = register.NextSequence
-	isExpired := func(expiresAt uint64) bool { return int64(expiresAt) <= evidence.account.Checkpoint.Cutoff.Unix() }
+	isExpired := func(expiresAt uint64) bool {
+		return expiresAt > 0 && int64(expiresAt) <= evidence.account.Checkpoint.Cutoff.Unix()
+	}
 	if err == nil && (isExpired(evidence.deadline) || slices.ContainsFunc(o.state.Registers, func(own registerRecord) bool { return isExpired(own.ExpiresAt) })) {
 		evidence.grace, err = c.readCaptureGrace(ctx, evidence.account.Checkpoint.Number)
 	}

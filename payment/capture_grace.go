@@ -11,7 +11,8 @@ const (
 // Both are Unix seconds, at most MaxDeadline. The zero value postpones nothing.
 type CaptureGrace struct{ StartsAt, EndsAt uint64 }
 
-// GetCaptureGraceAddress returns the account whose NextSequence is the CaptureGrace of the network. The first outage creates it.
+// GetCaptureGraceAddress returns the account whose NextSequence is the CaptureGrace of the network.
+// From wire version 10 on, it exists in each snapshot with a locked reserve.
 func GetCaptureGraceAddress() Address { return ComputeRegisterAddress(Address{}, 0) }
 
 // DecodeCaptureGrace is the inverse of CaptureGrace.EncodeRegister.

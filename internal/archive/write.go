@@ -239,10 +239,12 @@ func (w *rowWriter) setPayments(applied []*lane.Payment) (changed []uint32) {
 			}
 		}
 	}
-	if w.state.GetHeader().TimeMillis/1000 < w.state.GetCaptureGrace().EndsAt { // No other checkpoint changes the grace.
-		changed = append(changed, w.resolveIndex(lane.NoIndex, new(payment.GetCaptureGraceAddress())))
+	header := w.state.GetHeader()
+	if grace, exists := w.state.FindIndex(new(payment.GetCaptureGraceAddress())); exists &&
+		(grace >= header.PreviousAccountCount || header.TimeMillis/1000 < w.state.GetCaptureGrace().EndsAt) { // No other checkpoint changes it.
+		changed = append(changed, grace)
 	}
-	w.setRecord(w.state.GetHeader().Number, rows)
+	w.setRecord(header.Number, rows)
 	return changed
 }
 

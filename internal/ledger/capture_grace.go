@@ -23,3 +23,16 @@ func (s *State) advanceCaptureGrace(registers registerValues, timeMillis uint64)
 		registers[captureGraceAddress] = next.EncodeRegister()
 	}
 }
+
+// createGraceRegister adds the grace to registers before any reserve can depend on it, because an absent account has no proof (R25).
+// registers holds all others that the checkpoint sets. A network that has started before wire version 10 can have reserves already.
+func (s *State) createGraceRegister(registers registerValues) {
+	canHaveReserve := len(registers) > 0 || s.genesisWireVersion < wire.Version10
+	if !canHaveReserve || s.GetGovernance().Current.ProtocolVersion < wire.Version10 {
+		return
+	}
+	_, isSet := registers[captureGraceAddress]
+	if _, exists := s.FindIndex(&captureGraceAddress); !exists && !isSet {
+		registers[captureGraceAddress] = 0
+	}
+}

@@ -53,6 +53,7 @@ func (e *execution) writeRegisters(result *executionResult, registers registerVa
 			registers.applyPayment(e.state, e.eligible[kept.position])
 		}
 	}
+	e.state.createGraceRegister(registers)
 	compareKeys := func(a, b payment.Address) int { return bytes.Compare(a[:], b[:]) }
 	accountCount, paidKeys, values := e.state.GetHeader().AccountCount, result.createdKeys, map[uint32]uint64{}
 	for _, address := range slices.SortedFunc(maps.Keys(registers), compareKeys) {

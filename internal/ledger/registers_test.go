@@ -23,7 +23,7 @@ func TestRegistersAreAccountsOfTheSnapshot(t *testing.T) {
 	deposit.Payee = newCapture(0, 64).GetRegister()
 	transition := applyPayments(f.state, newCapture(0, 40), newCapture(1, 3), newCapture(2, 64), newCapture(3, 3), newCapture(4, 4), deposit, newPayment(2, 1, 9, 10))
 	require.Len(t, transition.Applied, 5, "the second capture of voucher 3 ends the run")
-	require.EqualValues(t, 3+4, transition.Header.AccountCount)
+	require.EqualValues(t, 3+4+1, transition.Header.AccountCount, "with the register of the grace")
 
 	image := f.state.BeginImage()
 	require.Len(t, applyPayments(f.state, newCapture(3, 40)).Applied, 0)

@@ -28,8 +28,10 @@ const accountsDomain = "voltra/accounts/1"
 type State struct {
 	opening *GenesisAccounts
 	rules   accounting.Rules
-	header  atomic.Pointer[Header]
-	created createdKeys
+	// genesisWireVersion is that of configuration 0.
+	genesisWireVersion int
+	header             atomic.Pointer[Header]
+	created            createdKeys
 	// keyRecords also covers a pending commit.
 	keyRecords keyRecordIndex
 	memory     executionMemory // only Prepare uses it
@@ -85,7 +87,7 @@ func NewState(g *genesis.Genesis, opening *GenesisAccounts) *State {
 
 // newEmptyState returns a state with zeroed storage for accountCount accounts, and without a header.
 func newEmptyState(g *genesis.Genesis, opening *GenesisAccounts, accountCount uint32) *State {
-	s := &State{opening: opening, settled: &settledSet{}, rules: accounting.Rules{MinFirstDeposit: g.MinFirstDeposit}}
+	s := &State{opening: opening, settled: &settledSet{}, rules: accounting.Rules{MinFirstDeposit: g.MinFirstDeposit}, genesisWireVersion: g.WireVersion}
 	s.governance.Store(&governanceSnapshot{state: governance.NewState(g)})
 	s.accounts.grow(divideRoundingUp(int(accountCount), accountsPerPage))
 	s.created.growArrays(int(accountCount - opening.CountAccounts()))
@@ -95,7 +97,7 @@ func newEmptyState(g *genesis.Genesis, opening *GenesisAccounts, accountCount ui
 
 // Clone returns an independent copy. It must not be called between the start of Prepare and the end of Commit.
 func (s *State) Clone() *State {
-	clone := &State{opening: s.opening, settled: s.settled.cloneSet(), rules: s.rules}
+	clone := &State{opening: s.opening, settled: s.settled.cloneSet(), rules: s.rules, genesisWireVersion: s.genesisWireVersion}
 	clone.header.Store(s.GetHeader())
 	clone.governance.Store(s.governance.Load())
 	clone.accounts.copyFrom(&s.accounts)

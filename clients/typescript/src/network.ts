@@ -17,6 +17,8 @@ export interface Genesis {
   parameters?: { quorum: number };
   /** Minor units. Only key records need it. */
   min_first_deposit?: string;
+  /** Only reserves need it. Without it, they accept a gateway's claim that no outage has postponed a deadline. */
+  wire_version?: number;
   attestation_thresholds: Threshold[];
   validators: { public_key: string }[];
 }
@@ -33,6 +35,8 @@ interface Anchor {
 
 export const ATTESTATION_PERIOD_DAYS = 7;
 const CERTIFICATE_PERIOD_DAYS = 400;
+/** That of a genesis file of version 1. */
+const FIRST_GENESIS_WIRE_VERSION = 9;
 const DAY_MILLIS = 86_400_000;
 const STATE_DOMAIN = encodeText("voltra/network-state/1");
 
@@ -53,7 +57,7 @@ export class Network {
       throw new RangeError("genesis must be the parsed genesis file, with validators and attestation_thresholds");
     }
     const id = decodeHex(genesis.network_id, 32, "network_id");
-    const rules = { validatorCount: genesis.validators.length, quorum: genesis.parameters?.quorum, thresholds: genesis.attestation_thresholds, encoded: new Uint8Array() };
+    const rules = { wireVersion: genesis.wire_version ?? FIRST_GENESIS_WIRE_VERSION, validatorCount: genesis.validators.length, quorum: genesis.parameters?.quorum, thresholds: genesis.attestation_thresholds, encoded: new Uint8Array() };
     const changedKeys: Step["changedKeys"] = genesis.validators.map((validator, index) => [index, decodeHex(validator.public_key, 32, "public_key")]);
     this.id = encodeHex(id);
     this.#genesisMillis = genesis.time_ms ?? 0;
@@ -79,6 +83,11 @@ export class Network {
   /** @internal */
   get chain(): Chain {
     return this.#anchor.chain;
+  }
+
+  /** @internal That of the latest configuration. */
+  get wireVersion(): number {
+    return this.chain.steps.at(-1)!.rules.wireVersion;
   }
 
   /** @internal The first header that the latest configuration certifies. Removed keys can give an earlier one any time. */

@@ -4,7 +4,7 @@ import type { Rules } from "./configuration.js";
 import { type Reader, encodeVarint } from "./reader.js";
 
 export interface Step {
-  rules: Rules & { validatorCount: number; encoded: Bytes };
+  rules: Rules & { wireVersion: number; validatorCount: number; encoded: Bytes };
   firstEpoch: number;
   detailsHash: Bytes;
   changedKeys: [index: number, key: Bytes][];
@@ -30,10 +30,10 @@ export function applySteps(previousKeys: readonly Bytes[], steps: readonly Step[
 
 function readRules(reader: Reader): Step["rules"] {
   const start = reader.offset;
-  reader.readInteger(); // the protocol version
+  const wireVersion = reader.readInteger();
   const parameters = Array.from({ length: PARAMETER_COUNT }, () => reader.readInteger(MAX_VALIDATOR_COUNT));
   const thresholds = reader.readList(MAX_THRESHOLD_COUNT, () => ({ prefix_length: reader.readInteger(), required_count: reader.readInteger() }));
-  return { validatorCount: parameters[0]!, quorum: parameters[QUORUM_INDEX], thresholds, encoded: reader.encoded.slice(start, reader.offset) };
+  return { wireVersion, validatorCount: parameters[0]!, quorum: parameters[QUORUM_INDEX], thresholds, encoded: reader.encoded.slice(start, reader.offset) };
 }
 
 export function readSteps(reader: Reader, maxCount: number): Step[] {

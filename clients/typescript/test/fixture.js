@@ -6,12 +6,13 @@ import { decodeAddress } from "../dist/address.js";
 import { Key, Network } from "../dist/index.js";
 
 const keyPairs = Array.from({ length: 10 }, () => generateKeyPairSync("ed25519"));
-export const network = new Network({
+export const genesis = {
   network_id: "11".repeat(32),
   attestation_thresholds: [{ prefix_length: 10, required_count: 3 }],
   parameters: { quorum: 7 },
   validators: keyPairs.map(({ publicKey }) => ({ public_key: Buffer.from(publicKey.export({ format: "jwk" }).x, "base64url").toString("hex") })),
-});
+};
+export const network = new Network(genesis);
 export const payer = await Key.deriveTestWallet(0);
 export const sale = { payee: (await Key.deriveTestWallet(1)).address, amount: 350n, reference: "ab".repeat(16) };
 

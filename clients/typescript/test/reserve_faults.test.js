@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import * as voltra from "../dist/index.js";
 import { beginLock, endLock } from "../dist/reserve/ownership.js";
-import { attestOutcome, network } from "./fixture.js";
+import { attestOutcome, genesis, network, startGateways } from "./fixture.js";
 import { createStorage } from "./memory_storage.js";
 import { createRequest, getNowSeconds, operator, owner, reserve, startLedger, takeFare } from "./reserve_ledger.js";
 
@@ -254,4 +254,30 @@ test("completions count toward the limits of a reader", async () => {
   assert.equal(await acceptFares({ limit: 5000n }, 500n, ["completion"]), "true false false");
   assert.equal(await acceptFares({ limit: 1000n }, 5000n, ["hold", "completion"]), "true true true true false false");
   assert.equal(await acceptFares({ limit: 5000n, denied: new Set([await voltra.computeReserveAddress(reserve)]) }, 5000n, ["completion"]), "false false false");
+});
+
+for (const wireVersion of [9, 10]) {
+  test(`KB2100: an expired reserve needs no second gateway in wire version ${wireVersion}`, async (context) => {
+    const [ledger, storage] = [await startLedger(context), createStorage()];
+    if (wireVersion === 10) ledger.grace = { startsAt: 0, endsAt: 0 };
+    const original = await ledger.openStorage(storage);
+    await ledger.fundReserve(original, 2000n, HOUR_SECONDS);
+    await ledger.captureFares([await takeFare(original, 200n)]);
+    const expired = await takeFare(original, 300n);
+    ledger.passSeconds(2 * HOUR_SECONDS);
+    const gateways = [...ledger.gateways, ...(await startGateways(context, [() => [503, {}]]))];
+    const client = new voltra.Client({ network: new voltra.Network({ ...genesis, wire_version: wireVersion }), gateways });
+    assert.equal((await client.captureFares([expired], { key: operator, journal: createStorage() }))[0].loss, "expired");
+    const wallet = await client.openReserve({ key: owner, operator: operator.address, storage });
+    assert.equal((await wallet.fundReserve(ledger.wallet, 2000n, getNowSeconds() + HOUR_SECONDS)).available, 2000n);
+  });
+}
+
+test("KB2101: a gateway cannot hide the grace", async (context) => {
+  const [ledger, storage] = [await startLedger(context), createStorage()];
+  await ledger.fundReserve(await ledger.openStorage(storage), 2000n, HOUR_SECONDS);
+  ledger.passSeconds(2 * HOUR_SECONDS);
+  const client = new voltra.Client({ network: new voltra.Network({ ...genesis, wire_version: 10 }), gateways: ledger.gateways });
+  const wallet = await client.openReserve({ key: owner, operator: operator.address, storage });
+  await assert.rejects(wallet.fundReserve(ledger.wallet, 2000n, getNowSeconds() + HOUR_SECONDS, { timeoutMillis: 1500 }));
 });

@@ -63,6 +63,7 @@ export async function startLedger(context) {
   };
   return Object.assign(ledger, {
     wallet,
+    gateways,
     passSeconds: (seconds) => context.mock.timers.tick(1000 * seconds),
     passOutage(seconds) {
       ledger.grace = { startsAt: getNowSeconds(), endsAt: getNowSeconds() + 2 * seconds };

@@ -9,6 +9,8 @@ import { type Reserve, computeReserveAddress, signEndorsement } from "../voucher
 import { type CaptureGrace, DEADLINE_REGISTER, computeRegisterAddress, signRelease } from "./payments.js";
 
 const RELEASE_LIFETIME_SECONDS = 60;
+/** From this version on, the register of the grace exists in each snapshot with a locked reserve. */
+const GRACE_WIRE_VERSION = 10;
 
 /** The state of the reserve does not allow the call, which has signed nothing. */
 export class ReserveError extends Error {
@@ -30,8 +32,10 @@ export async function readReserve(call: CertifiedCall, reserve: Reserve, minChec
   return { ...(await call.readAccount(address, Math.max(minCheckpoint, register.checkpoint?.number ?? 0))), deadline: Number(register.nextSequence) };
 }
 
+/** minCheckpoint is verified and has a locked reserve. The register is also read before GRACE_WIRE_VERSION, because a copy of the genesis can omit wire_version. */
 export async function readCaptureGrace(call: CertifiedCall, minCheckpoint: number): Promise<CaptureGrace> {
-  const { nextSequence } = await call.readAccountOrAbsence(await computeRegisterAddress(encodeAddress(new Uint8Array(32)), 0), minCheckpoint);
+  const registerRead = call.context.network.wireVersion >= GRACE_WIRE_VERSION ? "readExistingAccount" : "readAccount";
+  const { nextSequence } = await call[registerRead](await computeRegisterAddress(encodeAddress(new Uint8Array(32)), 0), minCheckpoint);
   return { startsAt: Number(nextSequence >> 32n), endsAt: Number(BigInt.asUintN(32, nextSequence)) };
 }
 

@@ -7,6 +7,7 @@ import { encodeSteps, readSteps } from "./steps.js";
 import { parseUint64 } from "./values.js";
 export const ATTESTATION_PERIOD_DAYS = 7;
 const CERTIFICATE_PERIOD_DAYS = 400;
+const FIRST_GENESIS_WIRE_VERSION = 9;
 const DAY_MILLIS = 86_400_000;
 const STATE_DOMAIN = encodeText("voltra/network-state/1");
 export class Network {
@@ -21,7 +22,7 @@ export class Network {
             throw new RangeError("genesis must be the parsed genesis file, with validators and attestation_thresholds");
         }
         const id = decodeHex(genesis.network_id, 32, "network_id");
-        const rules = { validatorCount: genesis.validators.length, quorum: genesis.parameters?.quorum, thresholds: genesis.attestation_thresholds, encoded: new Uint8Array() };
+        const rules = { wireVersion: genesis.wire_version ?? FIRST_GENESIS_WIRE_VERSION, validatorCount: genesis.validators.length, quorum: genesis.parameters?.quorum, thresholds: genesis.attestation_thresholds, encoded: new Uint8Array() };
         const changedKeys = genesis.validators.map((validator, index) => [index, decodeHex(validator.public_key, 32, "public_key")]);
         this.id = encodeHex(id);
         this.#genesisMillis = genesis.time_ms ?? 0;
@@ -40,6 +41,9 @@ export class Network {
     }
     get chain() {
         return this.#anchor.chain;
+    }
+    get wireVersion() {
+        return this.chain.steps.at(-1).rules.wireVersion;
     }
     get firstHeaderNumber() {
         return Math.max(this.chain.latest.firstEpoch - 1, 0);

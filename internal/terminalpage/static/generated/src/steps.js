@@ -18,10 +18,10 @@ export function applySteps(previousKeys, steps) {
 }
 function readRules(reader) {
     const start = reader.offset;
-    reader.readInteger();
+    const wireVersion = reader.readInteger();
     const parameters = Array.from({ length: PARAMETER_COUNT }, () => reader.readInteger(MAX_VALIDATOR_COUNT));
     const thresholds = reader.readList(MAX_THRESHOLD_COUNT, () => ({ prefix_length: reader.readInteger(), required_count: reader.readInteger() }));
-    return { validatorCount: parameters[0], quorum: parameters[QUORUM_INDEX], thresholds, encoded: reader.encoded.slice(start, reader.offset) };
+    return { wireVersion, validatorCount: parameters[0], quorum: parameters[QUORUM_INDEX], thresholds, encoded: reader.encoded.slice(start, reader.offset) };
 }
 export function readSteps(reader, maxCount) {
     const table = reader.readList(maxCount, () => readRules(reader));

@@ -3,6 +3,7 @@ import { formatTime } from "../values.js";
 import { computeReserveAddress, signEndorsement } from "../voucher.js";
 import { DEADLINE_REGISTER, computeRegisterAddress, signRelease } from "./payments.js";
 const RELEASE_LIFETIME_SECONDS = 60;
+const GRACE_WIRE_VERSION = 10;
 export class ReserveError extends Error {
     code;
     name = "ReserveError";
@@ -17,7 +18,8 @@ export async function readReserve(call, reserve, minCheckpoint = 0) {
     return { ...(await call.readAccount(address, Math.max(minCheckpoint, register.checkpoint?.number ?? 0))), deadline: Number(register.nextSequence) };
 }
 export async function readCaptureGrace(call, minCheckpoint) {
-    const { nextSequence } = await call.readAccountOrAbsence(await computeRegisterAddress(encodeAddress(new Uint8Array(32)), 0), minCheckpoint);
+    const registerRead = call.context.network.wireVersion >= GRACE_WIRE_VERSION ? "readExistingAccount" : "readAccount";
+    const { nextSequence } = await call[registerRead](await computeRegisterAddress(encodeAddress(new Uint8Array(32)), 0), minCheckpoint);
     return { startsAt: Number(nextSequence >> 32n), endsAt: Number(BigInt.asUintN(32, nextSequence)) };
 }
 export async function endorseReserve(call, key, reserve) {

@@ -76,7 +76,7 @@ export class ReserveOpening {
         const isLocked = state.deadline > 0 || (state.lock?.reference === previous.reference && previous.status === "paid");
         const register = await call[isLocked ? "readExistingAccount" : "readAccountOrAbsence"](await computeRegisterAddress(address, DEADLINE_REGISTER), account.checkpoint.number);
         const deadline = Number(register.nextSequence);
-        const isExpired = [deadline, ...state.registers.map(({ expires_at }) => expires_at)].some((expiresAt) => expiresAt <= getCutoffSeconds(account));
+        const isExpired = [deadline, ...state.registers.map(({ expires_at }) => expires_at)].some((expiresAt) => expiresAt > 0 && expiresAt <= getCutoffSeconds(account));
         return { registers, hasOlderRegister: oldestCheckpoint < account.checkpoint.number, account, deadline, grace: isExpired ? await readCaptureGrace(call, account.checkpoint.number) : undefined };
     }
     async #readLatestNumber() {
