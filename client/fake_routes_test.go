@@ -10,7 +10,7 @@ import (
 
 // serveAppliedSale answers a wait for a sale from the applied payments.
 func (f *fakeNetwork) serveAppliedSale(writer http.ResponseWriter, request *http.Request) {
-	var response payment.SaleResponse
+	response := payment.SaleResponse{IndexedEpochs: payment.EpochRange{First: 1, Last: 1}} // It vouches for no later checkpoint.
 	query := request.URL.Query()
 	attestors := requireValue(payment.DecodeAttestors(query.Get("attestors"), f.validatorCount))
 	f.mutex.Lock()

@@ -24,13 +24,16 @@ var ErrRecoveryIgnored = errors.New("this recovery account has no effect, becaus
 // ErrRecoveryUnfunded means that the recovery account is in effect, but can lack the minimum first deposit that a replacement costs. Anybody can pay it that.
 var ErrRecoveryUnfunded = errors.New("the recovery account is set, but it is not funded")
 
+// keyReferencePrefix starts the reference of each payment of a key command.
+const keyReferencePrefix = "voltra/k"
+
 // findTransfer returns the request by which a repeated call pays payee once, and the state of its payment, or 0 without one. sequence is the next one of payee.
 // It skips each earlier payment that is refused, or that has no outcome and cannot apply after checkpoint. So the caller must have seen the need in that checkpoint.
 // A payment that a restore has lost counts as pending, unless the restored chain is far from its last epoch.
 func (w *Wallet) findTransfer(ctx context.Context, payee payment.Address, amount, sequence, checkpoint uint64) (request payment.Request, state walletstate.State, err error) {
 	request = payment.Request{Payee: payee, Amount: amount, MinAmount: 1, ExpiresAt: uint64(time.Now().Add(depositLifetime).Unix())}
 	for attempt := uint64(0); ; attempt++ {
-		request.Reference = payment.Reference(binary.BigEndian.AppendUint64([]byte("voltra/k"), attempt<<48|sequence))
+		request.Reference = payment.Reference(binary.BigEndian.AppendUint64([]byte(keyReferencePrefix), attempt<<48|sequence))
 		record, err := w.compareSale(ctx, request)
 		if record.IsLost() && record.Signed.LastEpoch > checkpoint+payment.MaxLifetimeEpochs {
 			continue

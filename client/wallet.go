@@ -195,7 +195,7 @@ func (w *Wallet) runPurchase(ctx context.Context, purchase walletstate.StartPurc
 		}
 		return purchase, err
 	})
-	isUnconfirmed := reply.Failure == walletstate.FailureUnconfirmed || reply.Failure == walletstate.FailureAmountUnconfirmed
+	isUnconfirmed := reply.Failure == walletstate.FailureUnconfirmed || reply.Failure == walletstate.FailureAmountUnconfirmed || reply.Failure == walletstate.FailureRenewalUnconfirmed
 	if isUnconfirmed && confirmUnpaid != nil && confirmUnpaid(request) {
 		purchase.IsConfirmedUnpaid = true
 		return w.runPurchase(ctx, purchase, confirmUnpaid)

@@ -1,47 +1,67 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
 
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/walletstate"
 	"voltra.dev/voltra/payment"
 )
 
-// findPaidAmount returns the amount of a proven payment that the account has made for request, or 0.
-// Like an account read, it ends after two gateways have listed none.
-func (w *Wallet) findPaidAmount(ctx context.Context, request payment.Request) (amount uint64, isAnswered bool) {
+// searchRequest looks for a proven payment that the account has made with the reference of request.
+// For a chosen amount, only the lists of so many gateways that one is honest are an answer. Another search ends like an account read.
+func (w *Wallet) searchRequest(ctx context.Context, request payment.Request) walletstate.AmountSearchEnded {
 	c, sale := w.config.Client, ExpectRequest(request)
 	ctx, cancel := context.WithTimeout(ctx, walletstate.QueryTimeout)
 	defer cancel()
-	reader, emptyCount := saleReader{client: c, sale: sale}, 0
-	for answer := range queryGateways(ctx, c, func(gateway string) (*reportedPayment, error) {
-		return reader.findProvenPayment(ctx, gateway, func(claim *reportedPayment) bool {
-			paid := &claim.Payment
-			return paid.Payer == w.GetAddress() && paid.ExpiresAt == request.ExpiresAt && paid.LastEpoch == request.LastEpoch && sale.acceptsAmount(paid.Amount)
+	query, requiredCount := saleQuery{asksForProof: true, hasOtherAmounts: true, limit: payment.MaxSalePayments}, c.countConfirmingGateways()
+	isKeyCommand := bytes.HasPrefix(request.Reference[:], []byte(keyReferencePrefix)) // No outage of gateways may delay the replacement of a key.
+	isStrict := request.MinAmount != 0 && !isKeyCommand && !c.config.TrustGateways
+	hasSameExpiry := func(paid *payment.Payment) bool {
+		return paid.ExpiresAt == request.ExpiresAt && paid.LastEpoch == request.LastEpoch
+	}
+	if isStrict {
+		query.requiredEpochs = payment.EpochRange{First: ledger.GetFirstPayableEpoch(payment.RequestKey{LastEpoch: request.LastEpoch}), Last: 1}
+		requiredCount = c.countAbsenceReports()
+	}
+	reader, emptyCount, unprovenCount := saleReader{client: c, sale: sale}, 0, 0
+	for answer := range queryWithFanout(ctx, c, max(queryFanout, requiredCount), func(gateway string) (*reportedPayment, error) {
+		return reader.fetchProvenPayment(ctx, gateway, query, func(claim *reportedPayment) bool {
+			return claim.Payment.Payer == w.GetAddress() && sale.acceptsAmount(claim.Payment.Amount) && (!isKeyCommand || hasSameExpiry(&claim.Payment))
 		})
 	}) {
-		if answer.err != nil {
+		switch found := answer.value; {
+		case answer.err != nil && (found == nil || ctx.Err() != nil):
 			continue
-		} else if answer.value != nil {
-			return answer.value.Payment.Amount, true
-		} else if emptyCount++; emptyCount == c.countConfirmingGateways() {
-			break
+		case answer.err != nil: // The gateway counts as a faulty one.
+			unprovenCount++
+		case found == nil:
+			emptyCount++
+		case hasSameExpiry(&found.Payment):
+			return walletstate.AmountSearchEnded{PaidAmount: found.Payment.Amount, IsAnswered: true}
+		default:
+			return walletstate.AmountSearchEnded{HasOtherExpiry: true, IsAnswered: true}
 		}
-		time.AfterFunc(maxAccountAge/2, cancel)
+		if emptyCount > 0 && emptyCount+unprovenCount >= requiredCount {
+			return walletstate.AmountSearchEnded{IsAnswered: true}
+		} else if !isStrict && emptyCount > 0 {
+			time.AfterFunc(maxAccountAge/2, cancel)
+		}
 	}
-	return 0, emptyCount > 0
+	return walletstate.AmountSearchEnded{IsAnswered: !isStrict && emptyCount > 0}
 }
 
-// submitAfterSearch submits a chosen amount only after a search with an answer, and cancels it if another amount is proven.
+// submitAfterSearch submits a chosen amount only after a search with an answer, and cancels it if another amount or expiry is proven.
 // Between the searches it asks for the outcome, which discloses no signature.
 func (w *Wallet) submitAfterSearch(ctx context.Context, task walletstate.Task) (Result, error) {
 	request := task.Signed.GetRequest()
 	request.MinAmount, task.ChecksAmount, task.GracePeriod = 1, false, 0
 	for ; ; sleepFor(ctx, pollInterval) {
-		if paidAmount, isAnswered := w.findPaidAmount(ctx, request); isAnswered {
-			if paidAmount != 0 && paidAmount != task.Signed.Amount {
+		if search := w.searchRequest(ctx, request); search.IsAnswered {
+			if search.HasOtherExpiry || search.PaidAmount != 0 && search.PaidAmount != task.Signed.Amount {
 				task.Kind = walletstate.TaskCancel
 			}
 			return w.sendTask(ctx, &task)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -60,5 +61,63 @@ func TestUnprovenPaymentOfTheOnlyGatewayChangesNoChosenAmount(t *testing.T) {
 		wallet.config.ConfirmUnpaid = confirmAnyRequest
 		requirePaid(t, wallet, request, false)
 		f.requireDebit(t, 400)
+	})
+}
+
+// KB9. The first gateway omits the payment of the other file.
+func TestOmittedPaymentAllowsNoSecondAmount(t *testing.T) {
+	for _, name := range []string{"slow", "down", "restarted"} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			serveEmptyList := func(firstEpoch uint64) http.HandlerFunc {
+				return routeRequests("/sales/", func(writer http.ResponseWriter, _ *http.Request) {
+					writeJSON(writer, http.StatusOK, payment.SaleResponse{IndexedEpochs: payment.EpochRange{First: firstEpoch, Last: fakeEpoch}})
+				}, f.serveHonestly)
+			}
+			request := newTipRequest(400)
+			requirePaid(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), request, false)
+			second := map[string]http.HandlerFunc{
+				"slow": routeRequests("/sales/", delayRequests(time.Second, f.serveHonestly), f.serveHonestly), "down": serveBadGateway, "restarted": serveEmptyList(fakeEpoch),
+			}[name]
+			_, result, err := f.openWallet(t, getWalletPath(t), serveEmptyList(1), second).Send(t.Context(), withAmount(request, 500))
+			if name == "slow" {
+				require.Equal(t, payment.StatusDuplicate, result.Status)
+			} else {
+				requireErrorText(t, err, CodeConfirmationRequired)
+			}
+			f.requireDebit(t, 400)
+		})
+	}
+}
+
+// KB9
+func TestSecondFileAsksBeforeItPaysARequestWithAnotherExpiry(t *testing.T) {
+	for _, request := range []payment.Request{newRangedRequest(400, 1), newTipRequest(400)} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			request.ExpiresAt = uint64(time.Now().Add(time.Minute).Unix())
+			requirePaid(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), request, false)
+			request.ExpiresAt++
+			wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+			_, _, err := wallet.Send(t.Context(), request)
+			requireErrorText(t, err, CodeConfirmationRequired)
+			f.requireDebit(t, 400)
+			requirePaid(t, wallet, newRangedRequest(1, 2), false)
+			wallet.config.ConfirmUnpaid = confirmAnyRequest
+			requirePaid(t, wallet, request, false)
+			f.requireDebit(t, 801)
+		})
+	}
+}
+
+// A used file reads no account before a request with a last epoch, so it does not notice the other file.
+func TestUsedFilePaysNoRequestWithAnotherExpiry(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB9", "debit is 801") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, request := f.openUsedWallet(t, f.serveHonestly), newRangedRequest(400, 1)
+		requirePaid(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), request, false)
+		request.ExpiresAt++
+		_, _, _ = wallet.Send(t.Context(), request)
+		f.requireDebit(t, 401)
 	})
 }

@@ -79,6 +79,8 @@ func (w *Wallet) describeFailure(ctx context.Context, reply *walletstate.Reply) 
 		return &DeclinedError{Code: codeEarlierPending, Detail: "an earlier payment has no verified outcome yet, and the request has no last_epoch" + checks.describeClock()}
 	case walletstate.FailureUnconfirmed:
 		return &DeclinedError{Code: CodeConfirmationRequired, Detail: "the account can have payments that this wallet file lacks, and the request has no last_epoch, so the ledger would not detect a second payment of it"}
+	case walletstate.FailureRenewalUnconfirmed:
+		return &DeclinedError{Code: CodeConfirmationRequired, Detail: "the account has a final payment with the payee and the reference of this request and another expiry, so the ledger would not detect a second payment"}
 	case walletstate.FailureAmountUnconfirmed:
 		const detail = "no gateway has told whether another device of the account has paid this request, and the ledger would not detect a second payment with another amount"
 		if reply.Record.State == walletstate.StatePending {

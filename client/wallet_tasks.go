@@ -21,8 +21,9 @@ func (w *Wallet) runBackgroundTask(task *walletstate.Task) {
 	case walletstate.TaskProveAccount:
 		w.endTask(w.proveAccount(ctx, task))
 	case walletstate.TaskSearchAmount:
-		amount, isAnswered := w.findPaidAmount(ctx, task.Request)
-		w.endTask(walletstate.AmountSearchEnded{Task: task.ID, PaidAmount: amount, IsAnswered: isAnswered})
+		search := w.searchRequest(ctx, task.Request)
+		search.Task = task.ID
+		w.endTask(search)
 	default:
 		if settlement := w.runPaymentTask(ctx, task); task.IsReported && w.config.OnSettle != nil && settlement.Result.Status != payment.StatusPending {
 			w.config.OnSettle(settlement)

@@ -10,13 +10,19 @@ type amountSearch struct {
 	isStarted, hasEnded, isAnswered bool
 	// isPaid means that the amount of the purchase's request is that of a proven payment.
 	isPaid bool
+	// hasOtherExpiry is AmountSearchEnded.HasOtherExpiry.
+	hasOtherExpiry bool
 }
 
 func (s *amountSearch) isUnanswered() bool { return s.isStarted && !s.isAnswered }
 
 // isSearchable reports whether the payer chooses the amount of request, and gateways list its payments.
 func isSearchable(request payment.Request) bool {
-	return request.MinAmount != 0 && request.LastEpoch != 0 && !request.IsReusable && request.Reference != payment.Reference{}
+	return request.MinAmount != 0 && isListed(request)
+}
+
+func isListed(request payment.Request) bool {
+	return request.LastEpoch != 0 && !request.IsReusable && request.Reference != payment.Reference{}
 }
 
 // needsAmountCheck reports whether the payment is one of a searchable request.
@@ -25,22 +31,34 @@ func (r *Record) needsAmountCheck() bool { return isSearchable(r.getRequest()) }
 // advanceSearch starts the search if the purchase needs one.
 func (p *purchase) advanceSearch(m *Machine) (isRunning bool) {
 	if !p.search.isStarted && !p.IsConfirmedUnpaid && isSearchable(p.Request) {
-		m.lastTaskID++
-		p.search.isStarted, m.searches[m.lastTaskID] = true, p
-		m.actions.Tasks = append(m.actions.Tasks, Task{ID: m.lastTaskID, Kind: TaskSearchAmount, Timeout: QueryTimeout, Request: p.Request})
+		p.startSearch(m)
 	}
 	return p.search.isStarted && !p.search.hasEnded
+}
+
+func (p *purchase) startSearch(m *Machine) {
+	m.lastTaskID++
+	p.search.isStarted, m.searches[m.lastTaskID] = true, p
+	m.actions.Tasks = append(m.actions.Tasks, Task{ID: m.lastTaskID, Kind: TaskSearchAmount, Timeout: QueryTimeout, Request: p.Request})
+}
+
+// needsRenewalSearch reports whether the account shows another file, which can have paid the request with another expiry. That search needs no answer.
+func (p *purchase) needsRenewalSearch(m *Machine) bool {
+	hasOtherFile := m.counters.SkippedAtMillis > 0 || m.account.latestRead.NextSequence > m.counters.SpentCount+uint64(len(m.unresolved))
+	return hasOtherFile && p.isOnline && !p.search.isStarted && !p.IsConfirmedUnpaid && isListed(p.Request)
 }
 
 func (e AmountSearchEnded) applyTo(m *Machine) {
 	p := m.searches[e.Task]
 	delete(m.searches, e.Task)
-	if p.search.hasEnded, p.search.isAnswered = true, e.IsAnswered; e.PaidAmount != 0 {
+	isChosen := isSearchable(p.Request)
+	p.search.hasEnded, p.search.isAnswered, p.search.hasOtherExpiry = true, e.IsAnswered || !isChosen, e.HasOtherExpiry
+	if isChosen && e.PaidAmount != 0 {
 		p.search.isPaid, p.Request.Amount = true, e.PaidAmount
 	}
 }
 
 // isSecondPayment reports whether the ledger would apply a pending payment beside the proven one.
 func (p *purchase) isSecondPayment(sale *entry) bool {
-	return p.search.isPaid && !p.hasLedgerRequest(sale)
+	return p.search.isPaid && !p.hasLedgerRequest(sale) || p.search.hasOtherExpiry
 }

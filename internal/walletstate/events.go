@@ -105,7 +105,9 @@ type AmountSearchEnded struct {
 	Task TaskID
 	// PaidAmount is that of a proven payment of the request by this account, or 0.
 	PaidAmount uint64
-	// IsAnswered is false if no gateway has listed the payments of the request.
+	// HasOtherExpiry means that this account has a proven payment with the request's reference and another expiry or last epoch.
+	HasOtherExpiry bool
+	// IsAnswered is false if too few gateways have listed the payments of the request.
 	IsAnswered bool
 }
 
@@ -210,6 +212,7 @@ const (
 	FailureFull
 	FailureNotPending
 	FailureStillPayable
-	FailureAmountUnconfirmed // The search has no answer, so the purchase needs StartPurchase.IsConfirmedUnpaid.
-	FailureContradicted      // A current account lacks the payment, but its checkpoint precedes an outcome of this file.
+	FailureAmountUnconfirmed  // The search has no answer, so the purchase needs StartPurchase.IsConfirmedUnpaid.
+	FailureRenewalUnconfirmed // The search has AmountSearchEnded.HasOtherExpiry, so the purchase needs StartPurchase.IsConfirmedUnpaid.
+	FailureContradicted       // A current account lacks the payment, but its checkpoint precedes an outcome of this file.
 )

@@ -113,6 +113,9 @@ func (p *purchase) advance(m *Machine, isInterrupted bool) Reply {
 		return reply
 	case isSearching:
 		return m.awaitTask()
+	case sale == nil && p.needsRenewalSearch(m):
+		p.startSearch(m)
+		return m.awaitTask()
 	case sale == nil:
 		return p.signNewPayment(m)
 	case p.isSecondPayment(sale), m.hasReplacedSigner(&sale.Record), sale.IsSuperseded && p.mayRepeatSkippedCoin(m): // Its refusal restarts the purchase.
@@ -202,6 +205,8 @@ func (p *purchase) signNewPayment(m *Machine) Reply {
 		return Reply{IsDone: true, Failure: FailureDistantLastEpoch}
 	case p.search.isUnanswered():
 		return Reply{IsDone: true, Failure: FailureAmountUnconfirmed}
+	case p.search.hasOtherExpiry:
+		return Reply{IsDone: true, Failure: FailureRenewalUnconfirmed}
 	case p.needsConfirmation(m):
 		return Reply{IsDone: true, Failure: FailureUnconfirmed}
 	case p.reliesOnFile() && p.isOnline && !p.hasRepeatedStages && (m.hasUncheckedSpend(m.wasIgnored) || m.hasUncheckedSpend(m.isUnanswered)):

@@ -27,7 +27,7 @@ var (
 	taskNames    = []string{"submit", "cancel", "observe", "observeVoid", "readAccount", "proveAccount", "searchAmount"}
 	failureNames = []string{
 		"", "interrupted", "write", "signer", "requestExpired", "unfunded", "sequenceUnknown", "wrongNetwork", "earlierKept", "earlierUncancelled", "earlierUnknown",
-		"unconfirmed", "submissionUnconfirmed", "outcomeUnknown", "distantLastEpoch", "full", "notPending", "stillPayable", "amountUnconfirmed", "contradicted",
+		"unconfirmed", "submissionUnconfirmed", "outcomeUnknown", "distantLastEpoch", "full", "notPending", "stillPayable", "amountUnconfirmed", "renewalUnconfirmed", "contradicted",
 	}
 )
 
@@ -91,7 +91,7 @@ func convertEvent(event Event) traceObject {
 			"type": "accountReadEnded", "isConnected": e.IsConnected, "hasClaim": e.HasClaim, "nextSequence": e.NextSequence, "isAgreed": e.IsAgreed, "isUnfunded": e.IsUnfunded, "isWrongNetwork": e.IsWrongNetwork,
 		}
 	case AmountSearchEnded:
-		return traceObject{"type": "amountSearchEnded", "task": e.Task, "paidAmount": e.PaidAmount, "isAnswered": e.IsAnswered}
+		return traceObject{"type": "amountSearchEnded", "task": e.Task, "paidAmount": e.PaidAmount, "isAnswered": e.IsAnswered, "hasOtherExpiry": e.HasOtherExpiry}
 	case AccountProofEnded:
 		return traceObject{"type": "accountProofEnded", "nextSequence": e.NextSequence, "checkpoint": e.Checkpoint, "isCurrent": e.IsCurrent, "timeMillis": e.TimeMillis, "hasLaterPayments": e.HasLaterPayments}
 	}

@@ -1,6 +1,6 @@
 # KB9: a second wallet file pays a request again
 
-**Closed for requests with a last epoch,** which the ledger settles once for each payer. For the others, a confirmation replaces the search. Tests: `TestRangedRequestIsPaidOnceByAnyFile`, `TestExactRequestNeedsAConfirmationAfterASkippedCoin`. Expected failures: `TestForgottenSaleHidesNoExactPaymentOfAnotherFile`, `TestForgottenSaleHidesNoShortSaleOfAnotherFile`, `TestTwoAmountsThatAreChosenAtOnceArePaidOnce`.
+**Closed for requests with a last epoch,** which the ledger settles once for each payer. For the others, a confirmation replaces the search. Tests: `TestRangedRequestIsPaidOnceByAnyFile`, `TestExactRequestNeedsAConfirmationAfterASkippedCoin`. Expected failures: `TestForgottenSaleHidesNoExactPaymentOfAnotherFile`, `TestForgottenSaleHidesNoShortSaleOfAnotherFile`, `TestTwoAmountsThatAreChosenAtOnceArePaidOnce`, `TestUsedFilePaysNoRequestWithAnotherExpiry`.
 
 ## Renewed requests
 
@@ -18,14 +18,23 @@ A list now names the checkpoints that it covers, and the renewal fails unless th
 | Validators withhold votes from it | Safe, but it needs that index on the voting path for every payment, covers the same minutes, and leaves the payment without an outcome until its last epoch |
 | The wallet searches before each purchase | The design below. A file cannot know that a second one exists, so every purchase would wait for its slowest gateway |
 
+**Invariant: a file that sees signs of another one signs no request for which a gateway proves its account's payment with another expiry, unless the caller confirms it as unpaid.**
+The signs are a skipped coin, or an account read that the file cannot explain. A request with `min_amount` is always searched. Tests: `TestSecondFileAsksBeforeItPaysARequestWithAnotherExpiry`, `wallet.test.js`.
+**Cost:** one round trip for each such purchase, and 2 s without a connection. That search needs no answer, so offline purchases still work.
+
 ## Another tip on a second device
 
-**Invariant: a wallet signs no other amount for a request whose payment by its account a gateway proves.** Before it signs a request with `min_amount` and `last_epoch` that its file lacks, it asks three gateways for the sale's payments.
+**Invariant: a wallet signs no other amount for a request whose payment by its account a gateway proves.** Before it signs a request with `min_amount` and `last_epoch` that its file lacks, it asks its gateways for the sale's payments.
 It takes the amount of a proven one, so the ledger answers `duplicate`, and no new state or outcome is needed. Tests: `TestRequestWithAChosenAmountIsPaidOnceByTwoFiles`, `TestUnprovenPaymentChangesNoChosenAmount`, `wallet.test.js`.
-**Cost:** one round trip for such a purchase, 500 ms more if only one gateway answers, and 2 s if none does. Other purchases ask nothing.
+**Cost:** one round trip for such a purchase, and up to 2 s without an answer.
 
 **Invariant: without an answer to that search, a wallet signs no new amount unless the caller confirms the request as unpaid.** Test: `TestChosenAmountWithoutASearchNeedsAConfirmation`.
-**Cost:** every offline purchase with `min_amount` and `last_epoch` asks the user. An unproven claim is no answer, so `TestUnprovenPaymentChangesNoChosenAmount` has a second, honest gateway. [KB1502](kb1502-tip-after-an-attempt.md) covers earlier attempts.
+**Cost:** every offline purchase with `min_amount` and `last_epoch` asks the user. An unproven claim alone is no answer, so `TestUnprovenPaymentChangesNoChosenAmount` has a second, honest gateway. [KB1502](kb1502-tip-after-an-attempt.md) covers earlier attempts.
+
+**Invariant: an answer takes the lists of f+1 gateways, or of all that the wallet has, and an empty one counts only if it starts by the request's first payable epoch.** Before, one empty list sufficed after 500 ms.
+Tests: `TestOmittedPaymentAllowsNoSecondAmount`, `wallet.test.js`. A gateway with an unproven claim counts as one of them, which `TestUnprovenPaymentChangesNoChosenAmount` requires.
+**Cost:** such a purchase asks the user while one of those gateways is down, for up to 256 epochs after its start, and at peak load, when its index is too short. A resubmission waits as long.
+**Failed attempt:** the same rule for the payments of the key commands failed `TestKeyIsReplacedAfterALostPayment`, because they cannot be confirmed. They keep the earlier search.
 
 Rejected by argument: a signed minimum in the payment, which replaces the amount in the request's ID. That also covers two offline devices. But `duplicate` would then vouch for an amount that nobody has paid,
 so a till would book, and could refund, a tip that it never got. Every till that treats `duplicate` as paid would also have to check the new field, or 0.01 would settle its sale.
@@ -37,14 +46,17 @@ It now declines. `Send` already needs a verified spend. Test: `TestUnprovenAccou
 
 ## What remains
 
-In each case the wallet has the same file and the same answers in two runs, and must pay in one of them.
+In each case the wallet has the same file and the same answers in two runs, and must pay in one of them. In two of them, it could ask more.
+
+**Review.** A model found that the argument holds for a zero reference, for 31 days and for a forgotten outcome; a wrong confirmation is the caller's statement. It did not hold for a renewal by the shop, where the wallet did not ask,
+or for an omitted payment, where one list sufficed. The searches above are the fixes that the reviewer named. For two amounts at once, the fix below is rejected only for its cost.
 
 | Case | The other run |
 |---|---|
 | A zero reference | A second purchase of the same amount |
 | After 31 days | A new request, because an exact record of random references grows without a bound |
-| A renewal that the shop builds itself | A new sale. A shop that asks again with a new reference is paid twice under any rule |
-| Another chosen amount on a second device whose search precedes the first payment, or gets only empty lists | A first payment. The amount is part of the request's ID, and a rule without it would let 0.01 settle a sale |
+| A renewal that the shop builds itself, if the file does not search or no gateway proves the payment in time | A new sale. A search before every purchase would narrow this, at the cost of a round trip each. A shop that asks again with a new reference is paid twice under any rule |
+| Another chosen amount on a second device whose search precedes the first payment, or whose honest gateways lag, cannot prove it, or list only other payments | A first payment. The amount is part of the request's ID, and a rule without it would let 0.01 settle a sale |
 | A coin of an own payment that is kept, or is confirmed as submitted | The shop submits it. No proof helps, because the other file can spend that coin after the signature. `KeepSigned` and the confirmation are the caller's statements |
 | A coin of an own payment whose outcome is forgotten | The shop has submitted it. A confirmation was built, and made the only file confirm every fare ([KB540](../wallet-state-machine.md#findings-of-the-second-check)). A listed archive forgets no outcome |
 

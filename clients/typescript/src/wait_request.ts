@@ -71,8 +71,10 @@ export class ClaimVerifier {
 }
 
 /** Returns the first payment of any amount that gateway lists for sale and that isSought accepts. It throws unless that is proven. */
-export async function findProvenPayment(context: SubmissionContext, sale: Sale, gateway: string, isSought: (payment: Payment) => boolean, signal: AbortSignal): Promise<ReceivedPayment | undefined> {
-  const reported = await new SaleReader(context, sale).fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, hasOtherAmounts: true }, signal);
+export async function findProvenPayment(
+  context: SubmissionContext, sale: Sale, gateway: string, isSought: (payment: Payment) => boolean, signal: AbortSignal, requiredEpochs?: SaleQuery["requiredEpochs"],
+): Promise<ReceivedPayment | undefined> {
+  const reported = await new SaleReader(context, sale).fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, hasOtherAmounts: true, requiredEpochs }, signal);
   const found = reported.find(({ payment }) => isSought(payment));
   if (!found) return undefined;
   const { attestations, ...claim } = found;

@@ -59,7 +59,9 @@ export interface AccountProof {
 export interface AmountSearch {
   /** That of a proven payment of the request by this account. */
   paidAmount?: bigint;
-  /** It is false if no gateway has listed the payments of the request. */
+  /** This account has a proven payment with the request's reference and another expiry or last epoch. */
+  hasOtherExpiry?: boolean;
+  /** It is false if too few gateways have listed the payments of the request. */
   isAnswered: boolean;
 }
 
@@ -109,7 +111,7 @@ export type Task = PaymentTask | ProofTask | { kind: "readAccount"; timeoutMilli
 
 export type Failure =
   | "interrupted" | "write" | "signer" | "requestExpired" | "unfunded" | "sequenceUnknown" | "wrongNetwork" | "earlierKept" | "earlierUncancelled" | "earlierUnknown"
-  | "unconfirmed" | "submissionUnconfirmed" | "outcomeUnknown" | "distantLastEpoch" | "full" | "notPending" | "stillPayable" | "amountUnconfirmed" | "contradicted";
+  | "unconfirmed" | "submissionUnconfirmed" | "outcomeUnknown" | "distantLastEpoch" | "full" | "notPending" | "stillPayable" | "amountUnconfirmed" | "renewalUnconfirmed" | "contradicted";
 
 /** Unless it is done, the host polls the call once its tasks have ended, or if it has none, after the end of any task or at waitUntilMillis. */
 export interface Reply {

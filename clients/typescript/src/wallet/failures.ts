@@ -21,6 +21,8 @@ export function describeFailure(failure: Failure, { record, uncancelled, payment
     case "earlierUnknown": return new WalletDeclinedError("earlier_payment_pending", "an earlier payment has no verified outcome yet, and the request has no lastEpoch");
     case "unconfirmed":
       return new WalletDeclinedError("confirmation_required", "the account can have payments that this wallet lacks, and the request has no lastEpoch, so the ledger would not detect a second payment of it");
+    case "renewalUnconfirmed":
+      return new WalletDeclinedError("confirmation_required", "the account has a final payment with the payee and the reference of this request and another expiry, so the ledger would not detect a second payment");
     case "amountUnconfirmed":
       return record ? new OutcomeUnknownError(record.paymentId, `${searchText}; the payment is pending, and needs a confirmation to be returned again`) : new WalletDeclinedError("confirmation_required", searchText);
     case "submissionUnconfirmed":

@@ -22,7 +22,7 @@ export class Purchase {
   #isRepeat = false;
   #hasRepeatedStages = false;
   /** The state of the search for a chosen amount. With "paid", the amount of the request is that of a proven payment. */
-  #search: "running" | "unanswered" | "unpaid" | "paid" | undefined;
+  #search: "running" | "unanswered" | "unpaid" | "paid" | "otherExpiry" | undefined;
 
   constructor(private readonly m: WalletState, private readonly start: StartPurchase) {
     [this.#preparation, this.#initialFenceCount] = [new Preparation(m, start), m.pipeline.fenceCount];
@@ -63,8 +63,9 @@ export class Purchase {
     if (sale && !isHandOver && !this.#mayRepeatSkippedCoin) m.storeFlag(sale, "isSuperseded", false);
     const isSearching = this.#advanceSearch();
     const reply = (await preparation.advanceStages()) ?? (isSearching ? m.awaitTask() : undefined);
+    if (!reply && !sale && this.#needsRenewalSearch()) return this.#startSearch(), m.awaitTask();
     if (reply || !sale) return reply ?? this.#signNewPayment();
-    if ((this.#search === "paid" && !this.#hasLedgerRequest(sale)) || m.hasReplacedSigner(sale.record) || (sale.record.isSuperseded && this.#mayRepeatSkippedCoin)) return this.#cancelPayment(sale);
+    if ((this.#search === "paid" && !this.#hasLedgerRequest(sale)) || this.#search === "otherExpiry" || m.hasReplacedSigner(sale.record) || (sale.record.isSuperseded && this.#mayRepeatSkippedCoin)) return this.#cancelPayment(sale);
     if (isHandOver && !preparation.isUsableByShop(sale)) return failCall("outcomeUnknown", { record: sale.record });
     if (preparation.lacksCheckpoint) return failCall("distantLastEpoch", { record: sale.record });
     if (isHandOver && this.#search === "unanswered") return failCall("amountUnconfirmed", { record: sale.record });
@@ -79,15 +80,25 @@ export class Purchase {
 
   /** Starts the search if the call needs one, and reports whether it is running. */
   #advanceSearch(): boolean {
-    const { m, start } = this;
-    if (this.#search || start.isConfirmedUnpaid || !isSearchable(start.request)) return this.#search === "running";
+    if (!this.#search && !this.start.isConfirmedUnpaid && isSearchable(this.start.request)) this.#startSearch();
+    return this.#search === "running";
+  }
+
+  #startSearch(): void {
+    const [{ m, start }, isChosen] = [this, isSearchable(this.start.request)];
     this.#search = "running";
     m.actions.tasks.push({ kind: "searchAmount", id: ++m.lastTaskId, timeoutMillis: QUERY_TIMEOUT_MILLIS, request: start.request });
-    m.searches.set(m.lastTaskId, ({ paidAmount, isAnswered }) => {
-      this.#search = paidAmount ? "paid" : isAnswered ? "unpaid" : "unanswered";
-      start.request = { ...start.request, amount: paidAmount ?? start.request.amount };
+    m.searches.set(m.lastTaskId, ({ paidAmount, hasOtherExpiry, isAnswered }) => {
+      this.#search = hasOtherExpiry ? "otherExpiry" : isChosen && paidAmount ? "paid" : isAnswered || !isChosen ? "unpaid" : "unanswered";
+      if (this.#search === "paid") start.request = { ...start.request, amount: paidAmount! };
     });
-    return true;
+  }
+
+  /** Reports whether the account shows another wallet, which can have paid the request with another expiry. That search needs no answer. */
+  #needsRenewalSearch(): boolean {
+    const { m, start } = this;
+    const hasOtherWallet = m.counters.skippedAtMillis > 0 || m.account.latestRead.nextSequence > m.counters.spentCount + m.unresolved.length;
+    return hasOtherWallet && this.#preparation.isOnline && !this.#search && !start.isConfirmedUnpaid && isSearchable({ ...start.request, minAmount: 1n });
   }
 
   /** Cancels a pending payment that the ledger could apply beside another one of its request, or that has an earlier key. Its refusal restarts the call. */
@@ -153,6 +164,7 @@ export class Purchase {
     if (!isRanged && m.isEmpty && !m.account.latestRead.hasClaim) return failCall("sequenceUnknown");
     if (preparation.lacksCheckpoint) return failCall("distantLastEpoch");
     if (this.#search === "unanswered") return failCall("amountUnconfirmed");
+    if (this.#search === "otherExpiry") return failCall("renewalUnconfirmed");
     if (this.#needsConfirmation()) return failCall("unconfirmed");
     const hasUnexplainedSpend = counters.spentCount > counters.explainedCount;
     const unchecked = reliesOnWallet && preparation.isOnline && hasUnexplainedSpend ? m.unattended.filter((open) => open.minSequence < counters.spentCount && open.taskCount === 0) : [];

@@ -6,6 +6,7 @@ import { DeclinedError, OutcomeUnknownError, RefusedError } from "../errors.js";
 import { fetchJson, getBody, runWithTimeout, waitMillis } from "../http.js";
 import { type Key, type Payment, ZERO_REFERENCE, acceptsAmount, computePaymentId, computeRequestKey, computeSpendId, type SignedPayment } from "../payment.js";
 import { QUERY_FANOUT } from "../query.js";
+import { MAX_LIFETIME_EPOCHS } from "../ranged.js";
 import type { PaymentRequest } from "../request.js";
 import { type GatewayClaim, KEY_RECORD_DENIED_CODE, type Result, Submission, type SubmissionContext, type SubmissionHooks } from "../submission.js";
 import { parseUint64 } from "../values.js";
@@ -20,6 +21,8 @@ const MAX_ACCOUNT_AGE_MILLIS = 1000;
 /** The time that the remaining gateways get after two have claimed to have forgotten an outcome, or have denied a key record. */
 const ARCHIVE_TIMEOUT_MILLIS = 1500;
 const MAX_QUERY_GATEWAY_COUNT = 16;
+/** The bytes of "voltra/k", which start the reference of each payment of a key command. */
+const KEY_REFERENCE_PREFIX = "766f6c7472612f6b";
 
 /** What submitPayment has returned or thrown for one payment. */
 export type Settlement = { payment: SignedPayment } & ({ result: Result; error?: undefined } | { result?: undefined; error: RefusedError | OutcomeUnknownError });
@@ -83,18 +86,36 @@ export class WalletRequests {
     }));
   }
 
-  /** Returns the amount of a proven payment that the account has made for request. It ends like an account read. */
+  /**
+   * Looks for a proven payment that the account has made with the reference of request.
+   * For a chosen amount, only the lists of so many gateways that one is honest are an answer. Another search ends like an account read.
+   */
   findPaidAmount(request: PaymentRequest, outerSignal: AbortSignal): Promise<AmountSearch> {
-    const isSought = ({ payer, amount, expiresAt, ranged }: Payment) =>
-      payer === this.key.address && expiresAt === request.expiresAt && ranged?.lastEpoch === request.lastEpoch && acceptsAmount(request, amount);
-    let emptyCount = 0;
+    const { ranking: { gateways }, network, trustGateways } = this.context;
+    const isKeyCommand = request.reference.startsWith(KEY_REFERENCE_PREFIX); // No outage of gateways may delay the replacement of a key.
+    const isStrict = request.minAmount !== undefined && !isKeyCommand && !trustGateways;
+    const hasSameExpiry = ({ expiresAt, ranged }: Payment) => expiresAt === request.expiresAt && ranged?.lastEpoch === request.lastEpoch;
+    const requiredCount = isStrict ? Math.min(gateways.length, Math.floor(network.validatorCount / 5) + 1) : this.#confirmingCount;
+    const requiredEpochs = isStrict ? { first: Math.max(request.lastEpoch! - MAX_LIFETIME_EPOCHS, 1), last: 1 } : undefined;
+    let [emptyCount, unprovenCount, startedCount] = [0, 0, 0];
     return runWithTimeout(QUERY_TIMEOUT_MILLIS, outerSignal, (signal) => new Promise((resolve) => {
-      const askGateway = async (gateway: string) => {
-        const paid = await findProvenPayment(this.context, request, gateway, isSought, signal);
-        if (paid || ++emptyCount === this.#confirmingCount) return resolve({ paidAmount: paid?.payment.amount, isAnswered: true });
-        void waitMillis(MAX_ACCOUNT_AGE_MILLIS / 2, signal).then(() => resolve({ isAnswered: true }));
+      const askNextGateway = async (): Promise<void> => {
+        const gateway = gateways[startedCount++];
+        if (gateway === undefined || signal.aborted) return;
+        let hasClaim = false;
+        const isSought = (paid: Payment) => (hasClaim = paid.payer === this.key.address && acceptsAmount(request, paid.amount) && (!isKeyCommand || hasSameExpiry(paid)));
+        try {
+          const paid = (await findProvenPayment(this.context, request, gateway, isSought, signal, requiredEpochs))?.payment;
+          if (paid) return resolve({ isAnswered: true, ...(hasSameExpiry(paid) ? { paidAmount: paid.amount } : { hasOtherExpiry: true }) });
+          emptyCount++;
+        } catch {
+          if (!hasClaim || signal.aborted) return askNextGateway();
+          unprovenCount++; // The gateway counts as a faulty one.
+        }
+        if (emptyCount > 0 && emptyCount + unprovenCount >= requiredCount) resolve({ isAnswered: true });
+        else if (!isStrict && emptyCount > 0) void waitMillis(MAX_ACCOUNT_AGE_MILLIS / 2, signal).then(() => resolve({ isAnswered: true }));
       };
-      void Promise.allSettled(this.context.ranking.gateways.slice(0, QUERY_FANOUT).map(askGateway)).then(() => resolve({ isAnswered: emptyCount > 0 }));
+      void Promise.all(Array.from({ length: Math.max(QUERY_FANOUT, requiredCount + 1) }, askNextGateway)).then(() => resolve({ isAnswered: !isStrict && emptyCount > 0 }));
     }));
   }
 
@@ -154,11 +175,11 @@ export class WalletRequests {
     return result.isDenied ? this.#cancelKeyRecord(task, signal) : result;
   }
 
-  /** Submits a chosen amount only after a search with an answer, and cancels it if another amount is proven. Between the searches it asks for the outcome. */
+  /** Submits a chosen amount only after a search with an answer, and cancels it if another amount or expiry is proven. Between the searches it asks for the outcome. */
   async #submitAfterSearch(task: PaymentTask, signal: AbortSignal, onGap?: () => void): Promise<TaskResult> {
     for (const { signed } = task; ; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
-      const { paidAmount = signed.amount, isAnswered } = await this.findPaidAmount(getRecordRequest({ signed, hasChosenAmount: true }), signal);
-      if (isAnswered) return this.runPaymentTask(paidAmount === signed.amount ? task : { ...task, kind: "cancel" }, signal, onGap);
+      const { paidAmount = signed.amount, hasOtherExpiry, isAnswered } = await this.findPaidAmount(getRecordRequest({ signed, hasChosenAmount: true }), signal);
+      if (isAnswered) return this.runPaymentTask(paidAmount === signed.amount && !hasOtherExpiry ? task : { ...task, kind: "cancel" }, signal, onGap);
       const observed = await runWithTimeout(QUERY_TIMEOUT_MILLIS, signal, (querySignal) => this.runPaymentTask({ ...task, kind: "observe", call: 0 }, querySignal));
       if (observed.ended.status !== "pending" || observed.ended.isForgotten || signal.aborted) return observed;
     }

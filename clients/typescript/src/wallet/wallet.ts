@@ -165,7 +165,7 @@ export class Wallet {
     let purchase: Omit<StartPurchase, "call" | "nonce"> = { type: "purchase", request: normalizeRequest(request), fenceReference, isHandOver, isConfirmedUnpaid: false, confirmedSubmitted: [] };
     await this.compareRecord(purchase.request, options);
     return this.#runCall((call) => ({ ...purchase, call, nonce: crypto.getRandomValues(new Uint16Array(1))[0]! }), options, async ({ failure, uncancelled = [] }) => {
-      if ((failure === "unconfirmed" || failure === "amountUnconfirmed") && (await this.options.confirmUnpaid?.(request)) === true) purchase = { ...purchase, isConfirmedUnpaid: true };
+      if ((failure === "unconfirmed" || failure === "amountUnconfirmed" || failure === "renewalUnconfirmed") && (await this.options.confirmUnpaid?.(request)) === true) purchase = { ...purchase, isConfirmedUnpaid: true };
       else if (failure === "submissionUnconfirmed" && (await this.options.confirmSubmitted?.(uncancelled.map(({ signed }) => signed))) === true) {
         purchase = { ...purchase, confirmedSubmitted: [...purchase.confirmedSubmitted, ...uncancelled.map(({ paymentId }) => paymentId)] };
       } else return false;

@@ -128,6 +128,19 @@ test("a denied key record is refused, and blocks no later purchase", async () =>
   await wallet.close();
 });
 
+test("a second device asks before it pays a request with another expiry, or after one gateway's empty list (KB9)", async (context) => {
+  const [key, request] = [await createKey(), await createRequest(400n, true)];
+  const [first, second] = await Promise.all([0, 1].map(() => client.openWallet({ key, storage: createStorage() })));
+  await first.sendPayment(request, options);
+  await fetchDebit(key); // Every gateway lists the payment once it is certified.
+  await assert.rejects(second.sendPayment({ ...request, expiresAt: request.expiresAt + 1 }, options), { code: "confirmation_required" });
+  const [realFetch, emptyLists] = [globalThis.fetch, [Response.json({ payments: [], indexed_epochs: { first: 1, last: 1 } })]];
+  context.mock.method(globalThis, "fetch", async (url, init) => (url.includes("/sales/") ? emptyLists.pop() ?? Response.json({ payments: [] }) : realFetch(url, init)));
+  await assert.rejects(second.sendPayment({ ...request, minAmount: 400n, amount: 500n }, options), { code: "confirmation_required" });
+  await Promise.all([first.close(), second.close()]);
+  assert.equal(await fetchDebit(key), 400n);
+});
+
 test("a second device that chooses another tip pays nothing", async () => {
   const [key, request] = [await createKey(), { ...(await createRequest(400n, true)), minAmount: 350n }];
   const [first, second] = await Promise.all([0, 1].map(() => client.openWallet({ key, storage: createStorage() })));

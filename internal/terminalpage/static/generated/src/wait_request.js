@@ -47,8 +47,8 @@ export class ClaimVerifier {
         claim.epoch = receipt.epoch;
     }
 }
-export async function findProvenPayment(context, sale, gateway, isSought, signal) {
-    const reported = await new SaleReader(context, sale).fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, hasOtherAmounts: true }, signal);
+export async function findProvenPayment(context, sale, gateway, isSought, signal, requiredEpochs) {
+    const reported = await new SaleReader(context, sale).fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, hasOtherAmounts: true, requiredEpochs }, signal);
     const found = reported.find(({ payment }) => isSought(payment));
     if (!found)
         return undefined;

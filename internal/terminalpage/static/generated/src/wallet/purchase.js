@@ -64,9 +64,11 @@ export class Purchase {
             m.storeFlag(sale, "isSuperseded", false);
         const isSearching = this.#advanceSearch();
         const reply = (await preparation.advanceStages()) ?? (isSearching ? m.awaitTask() : undefined);
+        if (!reply && !sale && this.#needsRenewalSearch())
+            return this.#startSearch(), m.awaitTask();
         if (reply || !sale)
             return reply ?? this.#signNewPayment();
-        if ((this.#search === "paid" && !this.#hasLedgerRequest(sale)) || m.hasReplacedSigner(sale.record) || (sale.record.isSuperseded && this.#mayRepeatSkippedCoin))
+        if ((this.#search === "paid" && !this.#hasLedgerRequest(sale)) || this.#search === "otherExpiry" || m.hasReplacedSigner(sale.record) || (sale.record.isSuperseded && this.#mayRepeatSkippedCoin))
             return this.#cancelPayment(sale);
         if (isHandOver && !preparation.isUsableByShop(sale))
             return failCall("outcomeUnknown", { record: sale.record });
@@ -83,16 +85,24 @@ export class Purchase {
         return {};
     }
     #advanceSearch() {
-        const { m, start } = this;
-        if (this.#search || start.isConfirmedUnpaid || !isSearchable(start.request))
-            return this.#search === "running";
+        if (!this.#search && !this.start.isConfirmedUnpaid && isSearchable(this.start.request))
+            this.#startSearch();
+        return this.#search === "running";
+    }
+    #startSearch() {
+        const [{ m, start }, isChosen] = [this, isSearchable(this.start.request)];
         this.#search = "running";
         m.actions.tasks.push({ kind: "searchAmount", id: ++m.lastTaskId, timeoutMillis: QUERY_TIMEOUT_MILLIS, request: start.request });
-        m.searches.set(m.lastTaskId, ({ paidAmount, isAnswered }) => {
-            this.#search = paidAmount ? "paid" : isAnswered ? "unpaid" : "unanswered";
-            start.request = { ...start.request, amount: paidAmount ?? start.request.amount };
+        m.searches.set(m.lastTaskId, ({ paidAmount, hasOtherExpiry, isAnswered }) => {
+            this.#search = hasOtherExpiry ? "otherExpiry" : isChosen && paidAmount ? "paid" : isAnswered || !isChosen ? "unpaid" : "unanswered";
+            if (this.#search === "paid")
+                start.request = { ...start.request, amount: paidAmount };
         });
-        return true;
+    }
+    #needsRenewalSearch() {
+        const { m, start } = this;
+        const hasOtherWallet = m.counters.skippedAtMillis > 0 || m.account.latestRead.nextSequence > m.counters.spentCount + m.unresolved.length;
+        return hasOtherWallet && this.#preparation.isOnline && !this.#search && !start.isConfirmedUnpaid && isSearchable({ ...start.request, minAmount: 1n });
     }
     #cancelPayment(sale) {
         this.m.storeFlag(sale, "isSuperseded", true);
@@ -158,6 +168,8 @@ export class Purchase {
             return failCall("distantLastEpoch");
         if (this.#search === "unanswered")
             return failCall("amountUnconfirmed");
+        if (this.#search === "otherExpiry")
+            return failCall("renewalUnconfirmed");
         if (this.#needsConfirmation())
             return failCall("unconfirmed");
         const hasUnexplainedSpend = counters.spentCount > counters.explainedCount;

@@ -5,6 +5,7 @@ import { DeclinedError, OutcomeUnknownError, RefusedError } from "../errors.js";
 import { fetchJson, getBody, runWithTimeout, waitMillis } from "../http.js";
 import { ZERO_REFERENCE, acceptsAmount, computePaymentId, computeRequestKey, computeSpendId } from "../payment.js";
 import { QUERY_FANOUT } from "../query.js";
+import { MAX_LIFETIME_EPOCHS } from "../ranged.js";
 import { KEY_RECORD_DENIED_CODE, Submission } from "../submission.js";
 import { parseUint64 } from "../values.js";
 import { formatAuthorizedVoid } from "../void.js";
@@ -15,6 +16,7 @@ import { QUERY_TIMEOUT_MILLIS } from "./state.js";
 const MAX_ACCOUNT_AGE_MILLIS = 1000;
 const ARCHIVE_TIMEOUT_MILLIS = 1500;
 const MAX_QUERY_GATEWAY_COUNT = 16;
+const KEY_REFERENCE_PREFIX = "766f6c7472612f6b";
 const isKeyRecord = (address) => new TextDecoder().decode(decodeAddress(address).subarray(0, 7)) === "voltra/";
 export function describeUnknown(task, error) {
     return {
@@ -68,16 +70,37 @@ export class WalletRequests {
         }));
     }
     findPaidAmount(request, outerSignal) {
-        const isSought = ({ payer, amount, expiresAt, ranged }) => payer === this.key.address && expiresAt === request.expiresAt && ranged?.lastEpoch === request.lastEpoch && acceptsAmount(request, amount);
-        let emptyCount = 0;
+        const { ranking: { gateways }, network, trustGateways } = this.context;
+        const isKeyCommand = request.reference.startsWith(KEY_REFERENCE_PREFIX);
+        const isStrict = request.minAmount !== undefined && !isKeyCommand && !trustGateways;
+        const hasSameExpiry = ({ expiresAt, ranged }) => expiresAt === request.expiresAt && ranged?.lastEpoch === request.lastEpoch;
+        const requiredCount = isStrict ? Math.min(gateways.length, Math.floor(network.validatorCount / 5) + 1) : this.#confirmingCount;
+        const requiredEpochs = isStrict ? { first: Math.max(request.lastEpoch - MAX_LIFETIME_EPOCHS, 1), last: 1 } : undefined;
+        let [emptyCount, unprovenCount, startedCount] = [0, 0, 0];
         return runWithTimeout(QUERY_TIMEOUT_MILLIS, outerSignal, (signal) => new Promise((resolve) => {
-            const askGateway = async (gateway) => {
-                const paid = await findProvenPayment(this.context, request, gateway, isSought, signal);
-                if (paid || ++emptyCount === this.#confirmingCount)
-                    return resolve({ paidAmount: paid?.payment.amount, isAnswered: true });
-                void waitMillis(MAX_ACCOUNT_AGE_MILLIS / 2, signal).then(() => resolve({ isAnswered: true }));
+            const askNextGateway = async () => {
+                const gateway = gateways[startedCount++];
+                if (gateway === undefined || signal.aborted)
+                    return;
+                let hasClaim = false;
+                const isSought = (paid) => (hasClaim = paid.payer === this.key.address && acceptsAmount(request, paid.amount) && (!isKeyCommand || hasSameExpiry(paid)));
+                try {
+                    const paid = (await findProvenPayment(this.context, request, gateway, isSought, signal, requiredEpochs))?.payment;
+                    if (paid)
+                        return resolve({ isAnswered: true, ...(hasSameExpiry(paid) ? { paidAmount: paid.amount } : { hasOtherExpiry: true }) });
+                    emptyCount++;
+                }
+                catch {
+                    if (!hasClaim || signal.aborted)
+                        return askNextGateway();
+                    unprovenCount++;
+                }
+                if (emptyCount > 0 && emptyCount + unprovenCount >= requiredCount)
+                    resolve({ isAnswered: true });
+                else if (!isStrict && emptyCount > 0)
+                    void waitMillis(MAX_ACCOUNT_AGE_MILLIS / 2, signal).then(() => resolve({ isAnswered: true }));
             };
-            void Promise.allSettled(this.context.ranking.gateways.slice(0, QUERY_FANOUT).map(askGateway)).then(() => resolve({ isAnswered: emptyCount > 0 }));
+            void Promise.all(Array.from({ length: Math.max(QUERY_FANOUT, requiredCount + 1) }, askNextGateway)).then(() => resolve({ isAnswered: !isStrict && emptyCount > 0 }));
         }));
     }
     async proveAccount({ minSequence, minCheckpoint, expectedCheckpoint, timeoutMillis }, signal) {
@@ -140,9 +163,9 @@ export class WalletRequests {
     }
     async #submitAfterSearch(task, signal, onGap) {
         for (const { signed } = task;; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
-            const { paidAmount = signed.amount, isAnswered } = await this.findPaidAmount(getRecordRequest({ signed, hasChosenAmount: true }), signal);
+            const { paidAmount = signed.amount, hasOtherExpiry, isAnswered } = await this.findPaidAmount(getRecordRequest({ signed, hasChosenAmount: true }), signal);
             if (isAnswered)
-                return this.runPaymentTask(paidAmount === signed.amount ? task : { ...task, kind: "cancel" }, signal, onGap);
+                return this.runPaymentTask(paidAmount === signed.amount && !hasOtherExpiry ? task : { ...task, kind: "cancel" }, signal, onGap);
             const observed = await runWithTimeout(QUERY_TIMEOUT_MILLIS, signal, (querySignal) => this.runPaymentTask({ ...task, kind: "observe", call: 0 }, querySignal));
             if (observed.ended.status !== "pending" || observed.ended.isForgotten || signal.aborted)
                 return observed;
