@@ -41,5 +41,9 @@ func TestVotingKeyDoesNotControlItsSeatByDefault(t *testing.T) {
 		require.NoError(t, os.Rename(files.SeatKeyPath, offlinePath))
 		expectFailure(t, signOperation(files.KeyPath), cli.ExitRefused, "is the operator key of no seat")
 		require.Equal(t, cli.ExitSuccess, signOperation(offlinePath).exitCode)
+
+		// KB2103
+		result = runValidatorCommand("set-operator-key", payment.Address(files.Descriptor.PublicKey).String(), "--key", offlinePath)
+		expectFailure(t, result, cli.ExitRefused, "is the voting key of seat 0")
 	})
 }

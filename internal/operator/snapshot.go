@@ -89,6 +89,10 @@ func (s *Snapshot) checkOperation(encoded []byte) error {
 	if _, err := s.ApplyOperation(s.Source.Checkpoint+1, uint64(time.Now().UnixMilli()), encoded); err != nil {
 		return s.newRejection("%w", err)
 	}
+	// The ledger allows it, but the validator would then hand its seat to first_operator_key, which can be the replaced key.
+	if operation, _ := governance.DecodeOperation(encoded); operation.Kind == governance.KindSetOperatorKey && [32]byte(operation.Body) == s.FindSeat(operation.SeatID).PublicKey {
+		return s.newRejection("%s is the voting key of seat %d, expected another key as its operator key; run 'voltra key create'", payment.Address(operation.Body), operation.SeatID)
+	}
 	return nil
 }
 

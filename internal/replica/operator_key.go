@@ -1,15 +1,20 @@
 package replica
 
-import "voltra.dev/voltra/internal/governance"
+import (
+	"slices"
+
+	"voltra.dev/voltra/internal/governance"
+)
 
 // setFirstOperatorKey takes a seat of the genesis from its online voting key.
+// A later voting key follows a change of the operator key, which can have revoked FirstOperatorKey.
 func (s *Supervisor) setFirstOperatorKey() {
 	state := s.config.Ledger.GetGovernance()
 	index := state.Current.FindIndex(s.config.Self)
 	if s.config.FirstOperatorKey == [32]byte{} || index < 0 || s.member == nil || !s.member.replica.isVoting() {
 		return
 	}
-	if seat := &state.Seats[index]; seat.IsControlledByVotingKey() {
+	if seat := &state.Seats[index]; seat.IsControlledByVotingKey() && slices.Contains(s.config.Genesis.GetPublicKeys(), seat.PublicKey) {
 		operation := governance.Operation{
 			Kind: governance.KindSetOperatorKey, SeatID: seat.SeatID, Counter: seat.Counter,
 			LastEpoch: s.config.Ledger.GetHeader().Number + pooledEpochCount, Body: s.config.FirstOperatorKey[:],

@@ -3,7 +3,10 @@ package replica
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"voltra.dev/voltra/internal/governance"
+	"voltra.dev/voltra/internal/wire"
 )
 
 // KB1443
@@ -15,4 +18,13 @@ func TestSeatGetsItsFirstOperatorKeyAfterAnEarlierOperation(t *testing.T) {
 	seatKey := getWalletKey(1).GetPublicKey()
 	n.hosts[2].config.FirstOperatorKey = seatKey
 	n.runUntil("the new operator key", func() bool { return getState().Seats[2].OperatorKey == seatKey })
+}
+
+// KB2103
+func TestLaterVotingKeyIgnoresTheFirstOperatorKey(t *testing.T) {
+	n := startHandoverNetwork(t, wire.Version10, false, func(*supervisedNetwork) {})
+	n.hosts[newKeyID].config.FirstOperatorKey = getWalletKey(1).GetPublicKey()
+	n.runUntilVoting(newKeyID)
+	n.runUntilCheckpoint(n.hosts[0].config.Ledger.GetHeader().Number + 6)
+	require.True(t, n.hosts[0].config.Ledger.GetGovernance().FindSeat(oldKeyID).IsControlledByVotingKey())
 }

@@ -9,8 +9,10 @@ While the file is beside the voting key, the commands sign with it in place of t
 
 **Cost.** An operator who loses `seat.key` must be expelled and admitted again. A new network's first checkpoints have one operation for each seat.
 
-**Accounts have no safe default.** Before its first recovery record, an account has one secret, and the thief has all that the owner has. Any rule by which the owner can name a recovery key, with or without a delay, lets the thief do so first.
+**Accounts are open.** Before its first recovery record, an account has one secret, and the thief has all that the owner has. Any rule by which the owner can name a recovery key, with or without a delay, lets the thief do so first.
 A veto by that secret lets the thief block the owner for ever instead, and meanwhile spend each credit. Only a second secret that is recorded before the leak differs, and that is `set-recovery-key`. It needs a funded account, so `key create` cannot run it.
+
+**Left to try for accounts,** from a review. A wallet can name a recovery key at its first funded use, for one minimum deposit. Or the address commits to that key, as A = P + H(P, R)G, which needs a new key file and a ledger rule. Neither was built.
 
 **Found in review** of the first version: an operation before the validator's first vote cancelled the change, which needed a counter of 0, and the manual's rule for backups omitted `seat.key`. Both are fixed.
 
