@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -34,6 +35,23 @@ func (f *reserveFixture) setGenesisWireVersion(version int) {
 	f.genesis.WireVersion = version
 	f.Network = requireValue(ParseNetwork(f.genesis.Encode()))
 	f.fakeLedger = newFakeLedger(f.fakeNetwork)
+}
+
+// serveWithoutGrace reports that the register of the grace does not exist.
+func (f *reserveFixture) serveWithoutGrace(writer http.ResponseWriter, request *http.Request) {
+	request.URL.Path = strings.Replace(request.URL.Path, payment.GetCaptureGraceAddress().String(), payment.ComputeRegisterAddress(payment.Address{}, 1).String(), 1)
+	f.serveGateway(writer, request)
+}
+
+// openIgnoringGrace opens the next term during a grace as a wallet of wire version 9 does, and returns an expired fare of 1000.
+func (f *reserveFixture) openIgnoringGrace() Fare {
+	f.setGenesisWireVersion(wire.Version9)
+	f.requireReserve("reserve", 2000, time.Hour)
+	expired := f.takeFare("reserve", 1000)
+	f.passOutage(2 * time.Hour)
+	requireValue(f.openReserve("reserve", 2000, time.Now().Add(testTerm), f.serveWithoutGrace))
+	require.NoError(f.t, f.endorseReserve("reserve"))
+	return expired
 }
 
 // KB1614
@@ -84,12 +102,36 @@ func TestGatewayCannotHideTheGrace(t *testing.T) {
 		f.requireReserve("reserve", 2000, time.Hour)
 		f.takeFare("reserve", 1500)
 		f.passOutage(2 * time.Hour)
-		graceAddress := payment.GetCaptureGraceAddress().String()
-		serveAbsence := func(writer http.ResponseWriter, request *http.Request) {
-			request.URL.Path = strings.Replace(request.URL.Path, graceAddress, payment.ComputeRegisterAddress(payment.Address{}, 1).String(), 1)
-			f.serveGateway(writer, request)
-		}
-		_, err := f.openReserve("reserve", 2000, time.Now().Add(testTerm), routeRequests(graceAddress, serveAbsence, f.serveGateway))
+		_, err := f.openReserve("reserve", 2000, time.Now().Add(testTerm), f.serveWithoutGrace)
 		require.ErrorIs(t, err, ErrUnproven)
+	})
+}
+
+// KB2102
+func TestLateCaptureDeniesNoHonestRider(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		expired := f.openIgnoringGrace()
+		fares := []Fare{f.takeFare("reserve", 1500)}
+		require.Equal(t, "captured 1000", f.captureFares("journal", []Fare{expired}))
+		require.Equal(t, "lost unfunded 1500", f.captureFares("journal", fares))
+
+		excess := fares[0]
+		excess.Voucher.Voucher.Number++
+		excess.Voucher.Voucher.Reference[0]++
+		payerKey.SignVoucher(f.GetID(), &excess.Voucher.Voucher)
+		require.Equal(t, "lost unfunded 1500 dishonest", f.captureFares("journal", []Fare{excess}), "the late capture does not explain both fares")
+	})
+}
+
+func TestWalletThatIgnoresTheGraceFundsItsNextTerm(t *testing.T) {
+	const overdraft = "a late capture has taken the money of the next term"
+	if knownbug.ExpectFailure(t, "KB2102", overdraft) {
+		return
+	}
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		expired := f.openIgnoringGrace()
+		fares := []Fare{f.takeFare("reserve", 1500)}
+		f.captureFares("journal", []Fare{expired})
+		require.Equal(t, "captured 1500", f.captureFares("journal", fares), overdraft)
 	})
 }

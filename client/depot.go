@@ -98,6 +98,8 @@ type journalRecord struct {
 	// Type and TapID are those of the fare whose amount it captures.
 	Type  FareType          `json:"type"`
 	TapID payment.Reference `json:"tap_id,omitzero"`
+	// IsLate means that the capture is final, and that its voucher had expired when this was recorded.
+	IsLate bool `json:"late,omitempty"`
 }
 
 func (r *journalRecord) checkFields() error {
@@ -125,6 +127,8 @@ type depot struct {
 
 	finalMutex    sync.Mutex
 	finalCaptures map[voucherNumber]payment.Signed // of this call
+	// lateAmounts sums the late captures of each reserve, also those of earlier calls.
+	lateAmounts map[payment.Reserve]uint64
 
 	epochLock       chan struct{} // capacity 1; guards the following fields, also during a request
 	lastEpoch       uint64
@@ -143,6 +147,7 @@ func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []F
 	d := &depot{
 		client: c, network: c.config.Network.GetID(), key: config.Key, journal: journal, startTime: time.Now(), epochLock: make(chan struct{}, 1),
 		records: map[payment.Voucher]journalRecord{}, journaledCaptures: map[voucherNumber]payment.Signed{}, finalCaptures: map[voucherNumber]payment.Signed{},
+		lateAmounts: map[payment.Reserve]uint64{},
 	}
 	d.fetchLatestHeader = shareResult(func() (*ledger.Header, error) {
 		ctx, cancel := context.WithTimeout(ctx, forgottenOutcomeTimeout)
@@ -153,6 +158,7 @@ func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []F
 		voucher := record.Payment.GetVoucher()
 		if d.records[voucher] = record; record.Status == payment.StatusFinal {
 			d.journaledCaptures[getVoucherNumber(&voucher)] = record.Payment
+			d.addLateAmount(&record)
 		}
 	}
 	settling, captures := d.mergeFares(fares, config.CapturesOpenHolds)
@@ -177,6 +183,7 @@ func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []F
 	}
 	running.Wait()
 	d.attributeNumbers(settling, captures)
+	d.attributeOverdrafts(settling, captures)
 	return appendUnderpaidFares(settling, captures), nil
 }
 
@@ -275,6 +282,8 @@ func (d *depot) recordOutcome(record *journalRecord) (isFirst bool, err error) {
 	if !d.indexCapture(record) {
 		return false, nil
 	}
+	record.IsLate = record.Status == payment.StatusFinal && record.Payment.ExpiresAt <= uint64(time.Now().Unix())
+	d.addLateAmount(record)
 	_, isJournaled := d.journaledCaptures[getVoucherNumber(new(record.Payment.GetVoucher()))]
 	return !isJournaled, d.journal.Append(record)
 }

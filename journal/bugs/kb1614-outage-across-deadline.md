@@ -17,6 +17,6 @@ It is an account, so the header keeps its format, and both SDKs read it with an 
 | A field in the header, or in the governance state | Released SDKs could not read the header, and wallets do not read that state |
 
 **Cost.** Releases, and new files of an expired reserve, wait for the grace: 48 hours after clocks that were far ahead. An `open` after a deadline and an expired fare need one more read.
-A wallet of wire version 9 does not know the grace. If it opens its next term within one, it can count a late capture's money as available, or use that voucher's register again.
+A wallet of wire version 9 does not know the grace. If it opens its next term within one, it can count a late capture's money as available, or use that voucher's register again ([KB2102](kb2102-earlier-wallet-in-a-grace.md)).
 
 **Tests.** `TestFareIsCapturedAfterAnOutageAcrossItsDeadline`, which was the expected failure, `TestGraceDelaysAReleaseAndEndsAfterTheDurationOfTheOutage`, the files `capture_grace_test.go`, and two tests in `reserve_faults.test.js`.

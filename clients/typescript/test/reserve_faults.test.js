@@ -281,3 +281,21 @@ test("KB2101: a gateway cannot hide the grace", async (context) => {
   const wallet = await client.openReserve({ key: owner, operator: operator.address, storage });
   await assert.rejects(wallet.fundReserve(ledger.wallet, 2000n, getNowSeconds() + HOUR_SECONDS, { timeoutMillis: 1500 }));
 });
+
+test("KB2102: a late capture denies no honest rider", async (context) => {
+  const [ledger, journal] = [await startLedger(context), createStorage()];
+  const wallet = await ledger.openStorage();
+  await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS);
+  const expired = await takeFare(wallet, 1000n);
+  ledger.passSeconds(2 * HOUR_SECONDS);
+  await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS); // It sees no grace, like a wallet of wire version 9.
+  ledger.grace = { startsAt: getNowSeconds() - 2 * HOUR_SECONDS, endsAt: getNowSeconds() + HOUR_SECONDS };
+  const fare = await takeFare(wallet, 1500n);
+  assert.equal(await ledger.captureFares([expired], journal), "captured 1000");
+  assert.equal(await ledger.captureFares([fare], journal), "lost unfunded 1500");
+
+  ledger.balance = 5000n;
+  await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS);
+  ledger.balance = 1000n;
+  assert.equal(await ledger.captureFares([await takeFare(wallet, 1500n)], journal), "lost unfunded 1500 dishonest", "the late capture does not explain both fares");
+});

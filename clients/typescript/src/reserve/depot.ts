@@ -13,7 +13,7 @@ import { MAX_SALE_PAYMENTS, SaleReader, findProvenPayment } from "../wait_reques
 import type { WalletStorage } from "../wallet/storage.js";
 import { readCaptureGrace } from "./account.js";
 import { type CaptureState, type Tap, classifyRefusal, mergeTaps } from "./fares.js";
-import { CaptureJournal, type JournalRecord, formatNumberKey, formatVoucherKey } from "./journal.js";
+import { CaptureJournal, type JournalRecord, formatNumberKey, formatReserveKey, formatVoucherKey } from "./journal.js";
 import { computeRegisterAddress, getRegisterIndex, getVoucher, isCapturable, signCapture } from "./payments.js";
 
 /** Stays below the waiting payments that a gateway allows one client. */
@@ -60,6 +60,7 @@ export async function captureFares(call: CertifiedCall, options: DepotOptions, f
     for (const item of dueItems) await depot.captureVoucher(item).catch((error) => void (item.capture.detail = `${error?.message ?? error}`));
   }));
   await depot.attributeNumbers(items);
+  depot.attributeOverdrafts(items);
   // Another journal has captured the vouchers of these for cheaper fares.
   const underpaidItems = items.filter(({ tap, capture }) => capture.status === "captured_earlier" && capture.amount < tap.amount && tap.type !== "hold");
   const losses = underpaidItems.map(({ tap, capture }): Capture => ({ ...capture, status: "lost", loss: "second_exit", amount: tap.amount, paymentId: undefined }));
@@ -190,8 +191,29 @@ class Depot {
     }
   }
 
+  /**
+   * Runs after all captures. It clears isOwnerDishonest of each unfunded fare that late captures can explain, which a wallet of wire version 9 does not expect.
+   * An honest wallet's uncaptured fares are at most the balance plus those captures, and the balance is below that fare.
+   */
+  attributeOverdrafts(items: readonly Item[]): void {
+    const [lateAmounts, termAmounts] = [new Map<string, bigint>(), new Map<string, bigint>()];
+    const formatTermKey = (voucher: Voucher) => `${formatReserveKey(voucher)} ${voucher.expiresAt}`;
+    const addAmount = (amounts: Map<string, bigint>, key: string, amount: bigint) => amounts.set(key, (amounts.get(key) ?? 0n) + amount);
+    const unfundedItems = new Map(items.filter(({ capture }) => capture.loss === "unfunded").map((item) => [formatVoucherKey(item.voucher), item]));
+    for (const { status, payment, late } of this.journal.listRecords()) {
+      const voucher = getVoucher(payment);
+      if (late) addAmount(lateAmounts, formatReserveKey(voucher), payment.amount);
+      else if (status === "refused" && !unfundedItems.has(formatVoucherKey(voucher))) addAmount(termAmounts, formatTermKey(voucher), payment.amount);
+    }
+    for (const { voucher, capture } of unfundedItems.values()) addAmount(termAmounts, formatTermKey(voucher), capture.amount);
+    for (const { voucher, capture } of unfundedItems.values()) {
+      if (termAmounts.get(formatTermKey(voucher))! - capture.amount < (lateAmounts.get(formatReserveKey(voucher)) ?? 0n)) capture.isOwnerDishonest = false;
+    }
+  }
+
   /** Reports a fare as "captured" once, also if a restore has lost that capture. Another journal can have sent it before, and this one for a voucher that differs only in its amount. */
   async #recordFinalCapture({ voucher, capture }: Item, record: JournalRecord, isOwn: boolean): Promise<void> {
+    record = { ...record, late: voucher.expiresAt <= Date.now() / 1000 || undefined };
     const [isFirst, written] = [isOwn && !this.journal.getFinalCapture(voucher) && !this.journal.getJournaledCapture(voucher), this.journal.appendRecord(record)];
     capture.status = "unattributed"; // attributeNumbers compares the vouchers.
     await Promise.all([written, isFirst && this.#setCaptured(capture, "captured", record.payment)]);

@@ -14,9 +14,12 @@ export interface JournalRecord {
   epoch?: number;
   type: Fare["type"];
   tap_id?: string;
+  /** The capture is final, and its voucher had expired when this was recorded. */
+  late?: true | undefined;
 }
 
-export const formatNumberKey = ({ owner, operator, voucherKey, number, expiresAt }: Voucher): string => `${owner} ${operator} ${voucherKey} ${number} ${expiresAt}`;
+export const formatReserveKey = ({ owner, operator, voucherKey }: Voucher): string => `${owner} ${operator} ${voucherKey}`;
+export const formatNumberKey = (voucher: Voucher): string => `${formatReserveKey(voucher)} ${voucher.number} ${voucher.expiresAt}`;
 /** Covers the signed fields. */
 export const formatVoucherKey = (voucher: Voucher): string => `${formatNumberKey(voucher)} ${voucher.amount} ${voucher.reference}`;
 
@@ -40,6 +43,11 @@ export class CaptureJournal {
 
   getRecord(voucher: Voucher): JournalRecord | undefined {
     return this.#records.get(formatVoucherKey(voucher));
+  }
+
+  /** Returns the latest record of each voucher. */
+  listRecords(): Iterable<JournalRecord> {
+    return this.#records.values();
   }
 
   /** Returns an earlier call's final capture of the voucher's number. A restore of the network can have lost it. */

@@ -8,7 +8,7 @@ import { computeReserveAddress, hasValidSignatures, parseVoucher } from "../vouc
 import { MAX_SALE_PAYMENTS, SaleReader, findProvenPayment } from "../wait_request.js";
 import { readCaptureGrace } from "./account.js";
 import { classifyRefusal, mergeTaps } from "./fares.js";
-import { CaptureJournal, formatNumberKey, formatVoucherKey } from "./journal.js";
+import { CaptureJournal, formatNumberKey, formatReserveKey, formatVoucherKey } from "./journal.js";
 import { computeRegisterAddress, getRegisterIndex, getVoucher, isCapturable, signCapture } from "./payments.js";
 const MAX_CONCURRENT_CAPTURES = 128;
 export const CAPTURE_TIMEOUT_MILLIS = 600_000;
@@ -24,6 +24,7 @@ export async function captureFares(call, options, fares) {
             await depot.captureVoucher(item).catch((error) => void (item.capture.detail = `${error?.message ?? error}`));
     }));
     await depot.attributeNumbers(items);
+    depot.attributeOverdrafts(items);
     const underpaidItems = items.filter(({ tap, capture }) => capture.status === "captured_earlier" && capture.amount < tap.amount && tap.type !== "hold");
     const losses = underpaidItems.map(({ tap, capture }) => ({ ...capture, status: "lost", loss: "second_exit", amount: tap.amount, paymentId: undefined }));
     return [...items.map(({ capture }) => capture), ...losses];
@@ -156,7 +157,27 @@ class Depot {
                 capture.isOwnerDishonest = true;
         }
     }
+    attributeOverdrafts(items) {
+        const [lateAmounts, termAmounts] = [new Map(), new Map()];
+        const formatTermKey = (voucher) => `${formatReserveKey(voucher)} ${voucher.expiresAt}`;
+        const addAmount = (amounts, key, amount) => amounts.set(key, (amounts.get(key) ?? 0n) + amount);
+        const unfundedItems = new Map(items.filter(({ capture }) => capture.loss === "unfunded").map((item) => [formatVoucherKey(item.voucher), item]));
+        for (const { status, payment, late } of this.journal.listRecords()) {
+            const voucher = getVoucher(payment);
+            if (late)
+                addAmount(lateAmounts, formatReserveKey(voucher), payment.amount);
+            else if (status === "refused" && !unfundedItems.has(formatVoucherKey(voucher)))
+                addAmount(termAmounts, formatTermKey(voucher), payment.amount);
+        }
+        for (const { voucher, capture } of unfundedItems.values())
+            addAmount(termAmounts, formatTermKey(voucher), capture.amount);
+        for (const { voucher, capture } of unfundedItems.values()) {
+            if (termAmounts.get(formatTermKey(voucher)) - capture.amount < (lateAmounts.get(formatReserveKey(voucher)) ?? 0n))
+                capture.isOwnerDishonest = false;
+        }
+    }
     async #recordFinalCapture({ voucher, capture }, record, isOwn) {
+        record = { ...record, late: voucher.expiresAt <= Date.now() / 1000 || undefined };
         const [isFirst, written] = [isOwn && !this.journal.getFinalCapture(voucher) && !this.journal.getJournaledCapture(voucher), this.journal.appendRecord(record)];
         capture.status = "unattributed";
         await Promise.all([written, isFirst && this.#setCaptured(capture, "captured", record.payment)]);

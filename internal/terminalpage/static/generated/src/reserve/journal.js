@@ -1,7 +1,8 @@
 import { formatPayment, parsePayment } from "../payment.js";
 import { formatObject, parseObject } from "./checksum.js";
 import { getVoucher } from "./payments.js";
-export const formatNumberKey = ({ owner, operator, voucherKey, number, expiresAt }) => `${owner} ${operator} ${voucherKey} ${number} ${expiresAt}`;
+export const formatReserveKey = ({ owner, operator, voucherKey }) => `${owner} ${operator} ${voucherKey}`;
+export const formatNumberKey = (voucher) => `${formatReserveKey(voucher)} ${voucher.number} ${voucher.expiresAt}`;
 export const formatVoucherKey = (voucher) => `${formatNumberKey(voucher)} ${voucher.amount} ${voucher.reference}`;
 export class CaptureJournal {
     storage;
@@ -24,6 +25,9 @@ export class CaptureJournal {
     }
     getRecord(voucher) {
         return this.#records.get(formatVoucherKey(voucher));
+    }
+    listRecords() {
+        return this.#records.values();
     }
     getJournaledCapture(voucher) {
         return this.#journaledCaptures.get(formatNumberKey(voucher));

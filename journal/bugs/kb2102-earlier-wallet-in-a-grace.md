@@ -1,0 +1,20 @@
+# KB2102: an earlier wallet overdraws its reserve in a grace (partly open)
+
+**Found** by a model reviewer of [KB1614](kb1614-outage-across-deadline.md), on five validator processes, 4 of 4 runs. A rider with the released wallet opened the next term after an outage. The depot captured an old fare of 10.00, lost the new one of 15.00, and denied the rider.
+
+**Cause.** That wallet forgets a voucher 60 s after its expiry, and counts its money as available. The grace lets the depot take that money later.
+
+**Fixed: the denial.** The journal of both SDKs marks each capture that ends after its voucher's expiry. An honest wallet's uncaptured fares are at most the balance plus those captures. So an unfunded fare is a proof only if the other refused fares of its term reach their sum.
+
+**Cost.** A dishonest rider with a late capture is denied later: after that sum and one more fare, in each term, for as long as the journal is kept. Each reader's limit still holds.
+
+**Open: the overdraft,** and the denial by a released depot or with another journal. The new fare is captured after a top-up. Without the grace, the operator lost all old fares of every rider in the same outage, for good.
+
+| Not built | Why |
+|---|---|
+| A released wallet's lock waits for the grace | Its rider could not ride for up to 48 hours, and a top-up within an extended term needs no lock |
+| The next lock ends the grace of its reserve | Any rider could then take the old fares back |
+
+**Left to try.** A grace only for reserves whose lock has a reference, which released wallets omit. That needs a further register, which the validity of batches would read.
+
+**Tests.** `TestLateCaptureDeniesNoHonestRider`, and KB2102 in `reserve_faults.test.js`. `TestWalletThatIgnoresTheGraceFundsItsNextTerm` is expected to fail.
