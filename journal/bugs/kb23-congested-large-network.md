@@ -120,6 +120,42 @@ Timelines of each second and traces of the late payments showed these loops. No 
 | Terminals ranked silent gateways first | [KB1901](kb1901-overload-ranks-silent-gateways-first.md) |
 | Voids and late waits | [KB1902](kb1902-voids-and-windows.md), [KB1903](kb1903-late-waits.md) |
 
+**Results in the simulator,** with unchanged costs. "In time" is defined above.
+
+| Run | With the windows alone | With these bounds |
+|---|---|---|
+| 20 validators, seeds 1 to 3 | Seed 3 has 3% late | All in time |
+| Seeds 31 to 40, which no choice used: a cut; a pause; twice the load | 7, 8 and 6 of 10 in time | **All 30 in time,** with at most 0.3% late |
+| Those seeds, a cut with `mixed` liars | 6 of 10 | **6 of 10.** The misses have 1 to 29% late |
+| Seeds 3, 4, 6 and 7 with those liars, which the choices used | 7 to 27% late | 0.5 to 1.4% |
+| 130 validators with 0.34 cores, seed 2, a cut of 8 s; built with and without the bounds, before their last changes | 8.9% late | **6.8% late** |
+
+**On real processes.** 10 validators, of which 2 are silent and 3 share a core with busy loops. These are single runs of 30 s, with the checkouts completed per second in each 10 s.
+
+| Busy loops and load | With the windows alone | With these bounds |
+|---|---|---|
+| 9 loops, 2,400/s | 1,313; 1,725; 1,022 | 1,429; 2,129; 2,078 |
+| 9 loops, 4,000/s | 548; 466; 532 | 758; 1,197; 1,555 |
+| The tester's 2 loops in a session of their own, 1,800/s; the last 20 s | 51; 35, and 11; 9 | 111; 381 |
+
+In the tester's setup the kernel's groups give the slow hosts less of their core the busier the fast ones are: 0.043 cores in the overload, against 0.054 in the control.
+
+**What remains.**
+
+- **Liars.** Lying batchers pack each forward at a further coin, so 13 to 38% of the entries are still duplicates, on processors without that spare capacity. Their lanes are avoided only while they lag.
+- **Over 128 validators.** After the cut, 8 of 104 honest hosts are 3 to 10 s behind, and a round needs most of them. Checkpoints then finalize all payments back to back, with a p99 near 2 s.
+- **Overload.** A slow host still rejected 930 requests a second, and its requests waited 15 s for their turn.
+
+| Tried, and not kept | Result |
+|---|---|
+| End the stall of a large network while confidences still rise | 53% late instead of 7%, because those rounds are slower than the checkpoints |
+| No low priority while the lanes are full | No difference beyond that between seeds |
+| The SDK's pacing of status 503 in the simulator's tills | 2.2% late instead of 6.8% with 130 validators. It would change the workload of fault tests |
+
+**Cost.** While decisions take over 600 ms, a payment can wait up to 250 ms for its batch. A fifth that states saturation makes a lane's load rise gradually instead of at once.
+
+**Tests.** `TestSlowHostsRecoverFromAPartition` now allows all seeds 10 s. Expected failures: `TestSlowHostsAlwaysRecoverInThePromisedTime` with liars, and `TestOverloadOfCheckoutsKeepsTheGoodputOfSlowHosts`.
+
 ## Cost without a fault
 
 Three alternating runs of `voltra-lab bench --validators 5 --rate 15000 --seconds 10 --warm-up 3s --timeout 5s`, on 32 idle cores, show no cost of the windows and the other fixes up to 56af4a96. Every payment was final.

@@ -54,3 +54,20 @@ At f809167, one run of `sustained-processors --spam-time 10m` passed on 30 idle 
 On a busy host, windows fell to 69% at 4731357 and to 78% in a later experiment. No run has separated the fixes from the host's load.
 
 [KB90](kb90-loosened-tests.md#runs) has every run of real processes.
+
+## A window at the terminals
+
+**Still open.** A gateway cannot decline a request without receiving it, so a model tried a bound at the terminals. Once two gateways were silent or had answered 429, a new payment waited while the terminal had more open requests than verified payments in the last second.
+These are single runs of the simulator, with the goodput of seconds 10 to 20. It lacks the HTTP server's rejection of unread requests, so real processors do better.
+
+| Limit and load | Goodput near the capacity | At three times that | With the window |
+|---|---|---|---|
+| Shared links, checkouts | 250/s | 0 | 1 |
+| Processors, checkouts | 929/s | 396 | 405 |
+| Processors, plain submissions | About 1,200/s | 194 | 220 |
+
+It was not kept. It also failed four tests of `failover`, among them the tail latency with a faulty fifth. Each terminal of those runs has only 8 to 36 payments a second, and the window did not cover the waits of tills.
+
+A second attempt held the admission limit in an overload while it was over twice its use. `sustained-processors` then had 95, 90 and 84% of a capacity of 7,298/s, against 84, 91 and 91% of 10,098/s without it, in one run each on a busy machine. Both failed.
+
+**Expected failures.** `TestOverloadOfCheckoutsKeepsTheGoodputOnSharedLinks`, `TestOverloadOfCheckoutsKeepsTheGoodputOfTheProcessors`, `TestOverloadOfSubmissionsKeepsTheGoodputOfTheProcessors`.

@@ -64,3 +64,13 @@ Without it, no validator served the audit. With it, payments kept becoming final
 **Tests.** `TestStatusesDoNotSustainACongestion`, `TestLongPathIsNoQueueThatPacesTheRounds`.
 
 **Successors.** `TestLongPathIsNoQueue` replaces `TestLongPathIsNoQueueThatPacesTheRounds`. It has moved to package `reads`.
+
+## Saturated uplinks
+
+**Still open.** It was [found on 40 processes](kb231-route-change-paces-rounds.md) behind buffers of 1 s. In the simulator, 40 validators at 100 payments/s whose uplinks carry 70% of their usual traffic leave 57% of the payments without an outcome.
+There the statuses pass the queue of the uplink, so they show no delay, and the interim steps go on.
+
+**Attempt, not kept.** A validator probed its link in each tick while an entry was 250 ms old, and an echo that was a tick late stopped its interim steps. Every payment then became final, but the p99 stayed at 4.2 to 4.8 s.
+A router's queue also delays the statuses, so the real case already has that signal.
+
+**Expected failure.** `TestUplinksWith70PercentOfTheUsualTrafficKeepTheLatency`.

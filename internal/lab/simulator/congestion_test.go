@@ -40,17 +40,15 @@ func getSlowHostsConfig(seed uint64, duration time.Duration) Config {
 	return config
 }
 
-// requireRecovery cuts off 30% of getSlowHostsConfig for 10 s, and requires the promised p99 in the window that starts recoveryTime later.
+// requireRecovery cuts off 30% of getSlowHostsConfig for 10 s, and requires the promised p99 in the window that starts promisedRecoveryTime later.
 // It checks no convergence, which the slowest host misses without any fault.
-func requireRecovery(t *testing.T, faulty scenario.FaultyMode, seed uint64, faultStart, recoveryTime time.Duration) *Result {
+func requireRecovery(t *testing.T, faulty scenario.FaultyMode, seed uint64, faultStart time.Duration) *Result {
 	t.Helper()
 	const faultDuration, window = 10 * time.Second, 10 * time.Second
-	start := faultStart + faultDuration + recoveryTime
+	start := faultStart + faultDuration + promisedRecoveryTime
 	config := getSlowHostsConfig(seed, start+window)
 	config.Faulty, config.Faults = faulty, []Fault{{Kind: FaultPartition, Offset: faultStart, Duration: faultDuration, Targets: "30%"}}
-	result, err := Run(t.Context(), config)
-	require.NoError(t, err)
-	require.NoError(t, result.GetViolationError())
+	result := runSafely(t, config)
 	paymentCount, lateCount := 0, 0
 	for _, record := range result.History.Payments {
 		if record.Offset < start {
@@ -67,27 +65,27 @@ func requireRecovery(t *testing.T, faulty scenario.FaultyMode, seed uint64, faul
 // promisedRecoveryTime is the time after a fault from which the latency promise applies again.
 const promisedRecoveryTime = 10 * time.Second
 
-// KB23. Without the windows, seeds 2 and 3 stay congested to the end. TestSlowHostsAlwaysRecoverInThePromisedTime gives them the promised time.
+// KB23. Without the windows, seeds 2 and 3 stay congested to the end.
 func TestSlowHostsRecoverFromAPartition(t *testing.T) {
 	t.Parallel()
-	for seed, recoveryTime := range map[uint64]time.Duration{1: promisedRecoveryTime, 2: 2 * promisedRecoveryTime, 3: 2 * promisedRecoveryTime} {
+	for seed := uint64(1); seed <= 3; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			result := requireRecovery(t, scenario.FaultySilent, seed, 12*time.Second, recoveryTime)
+			result := requireRecovery(t, scenario.FaultySilent, seed, 12*time.Second)
 			require.Less(t, result.Peaks.PendingEntryCount, 10_000)
 		})
 	}
 }
 
-// With a silent fifth, these seeds are within a few seconds of the limit, on either side. With liars, three of the eight batchers lie.
+// Two or three of the eight batchers lie. A single seed can pass after any change of the timing, so the test needs all of them.
 func TestSlowHostsAlwaysRecoverInThePromisedTime(t *testing.T) {
 	t.Parallel()
 	if knownbug.ExpectFailure(t, "KB23", latencyFailure) {
 		return
 	}
-	requireRecovery(t, scenario.FaultyMixed, 3, 4*time.Second, promisedRecoveryTime)
-	requireRecovery(t, scenario.FaultySilent, 3, 12*time.Second, promisedRecoveryTime)
-	requireRecovery(t, scenario.FaultySilent, 2, 12*time.Second, promisedRecoveryTime)
+	for _, seed := range []uint64{38, 32, 35, 31, 3} {
+		requireRecovery(t, scenario.FaultyMixed, seed, 4*time.Second)
+	}
 }
 
 func requireLatencyWithStoppedValidators(t *testing.T, stoppedCount int) {

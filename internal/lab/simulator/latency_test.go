@@ -57,7 +57,9 @@ func TestLyingFifthKeepsTheLatencyOnNearlySaturatedProcessors(t *testing.T) {
 	config.ValidatorsPerMachine, config.Processor.Costs, config.Processor.CoreCount, config.Processor.Slowdown = 4, "testdata/saturating_costs.json", 0.76, 1.6
 	require.LessOrEqual(t, runSuccessfully(t, config).Latency.WorstWindowP99, promisedP99, "control without liars")
 	config.Faulty = scenario.FaultyMixed
-	requirePromisedLatency(t, config)
+	for _, config.Seed = range []uint64{2, 4, 1} { // Seed 2 alone is near the limit.
+		requirePromisedLatency(t, config)
+	}
 }
 
 func TestOverloadOfLimitedLinksKeepsTheGoodput(t *testing.T) {
