@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/snow"
 )
 
@@ -70,7 +71,7 @@ func (g *Gateway) getOpenRules() lane.Rules {
 
 // isExpired reports whether a payment has expired for the open epoch or by the local clock.
 func (g *Gateway) isExpired(now time.Time, candidate *lane.Payment) bool {
-	return lane.IsExpired(candidate.ExpiresAt, uint64(now.UnixMilli())) && lane.ExpiresByClock(candidate, g.config.Members.ProtocolVersion) ||
+	return ledger.IsExpiredByClock(g.config.Ledger, g.config.Members.ProtocolVersion, candidate, uint64(now.UnixMilli())) ||
 		errors.Is(g.checkEntry(candidate), lane.ErrExpired)
 }
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"voltra.dev/voltra/internal/edverify"
-	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -36,12 +35,6 @@ var (
 
 // IsExpired reports whether a payment with the given expires_at is expired at a checkpoint time (R11).
 func IsExpired(expiresAt, timeMillis uint64) bool { return expiresAt <= timeMillis/1000 }
-
-// ExpiresByClock reports whether a validator's own clock can expire entry (R11). A void gives an expired payment its refusal.
-// From wire version 10 on, only checkpoints expire a capture, because the next one can start a grace (R25).
-func ExpiresByClock(entry *Payment, wireVersion int) bool {
-	return !entry.IsVoid() && (entry.Kind != payment.KindCapture || wireVersion < wire.Version10)
-}
 
 // IsPastDeadline reports whether neither spend nor its void can have an entry in epoch or a later one (R6).
 // timeFloorMillis is that of checkpoint epoch-2.

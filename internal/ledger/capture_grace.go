@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -12,14 +13,27 @@ func (s *State) GetCaptureGrace() payment.CaptureGrace {
 	return payment.DecodeCaptureGrace(s.GetRegister(&captureGraceAddress))
 }
 
+// computeNextGrace returns the grace after a next checkpoint with timeMillis.
+func computeNextGrace(state Ledger, timeMillis uint64) payment.CaptureGrace {
+	header := state.GetHeader()
+	return state.GetCaptureGrace().AdvanceTime(header.GetTimeFloorMillis(1)/1000, header.TimeMillis/1000, timeMillis/1000)
+}
+
+// IsExpiredByClock reports whether entry has expired by a validator's own clock (R11). A void gives an expired payment its refusal, and so has not.
+// From wire version 10 on, a capture has the grace that a checkpoint at nowMillis would leave (R25).
+func IsExpiredByClock(state Ledger, wireVersion int, entry *lane.Payment, nowMillis uint64) bool {
+	if entry.Kind == payment.KindCapture && wireVersion >= wire.Version10 && lane.IsExpired(entry.ExpiresAt, nowMillis) {
+		return entry.ExpiresAt <= computeNextGrace(state, nowMillis).GetCaptureTime(nowMillis/1000)
+	}
+	return lane.IsExpired(entry.ExpiresAt, nowMillis) && !entry.IsVoid()
+}
+
 // advanceCaptureGrace adds the grace to registers if the checkpoint with timeMillis changes it (R25). The time of snapshot 0 is no checkpoint's.
 func (s *State) advanceCaptureGrace(registers registerValues, timeMillis uint64) {
-	previous := s.GetHeader()
-	if previous.Number == 0 || s.GetGovernance().Current.ProtocolVersion < wire.Version10 {
+	if s.GetHeader().Number == 0 || s.GetGovernance().Current.ProtocolVersion < wire.Version10 {
 		return
 	}
-	grace := s.GetCaptureGrace()
-	if next := grace.AdvanceTime(previous.TimeMillis/1000, timeMillis/1000); next != grace {
+	if next := computeNextGrace(s, timeMillis); next != s.GetCaptureGrace() {
 		registers[captureGraceAddress] = next.EncodeRegister()
 	}
 }

@@ -33,3 +33,27 @@ func TestGraceRegisterExistsFromTheActivationOfWireVersion10On(t *testing.T) {
 	}
 	require.Zero(t, f.state.GetCaptureGrace())
 }
+
+// KB2104. The voucher expires at 500 s.
+func TestClockExpiresACaptureUnlessAGraceCanCoverIt(t *testing.T) {
+	f := newFixture([]uint64{1000}, 10)
+	isExpired := func(version int, seconds uint64) bool {
+		return IsExpiredByClock(f.state, version, newCapture(0, 0), 1000*seconds)
+	}
+	f.state.Commit(f.state.Prepare(Input{TimeMillis: 498_000}))
+	require.False(t, isExpired(wire.Version10, 499))
+	require.True(t, isExpired(wire.Version10, 500), "without an outage")
+	require.False(t, isExpired(wire.Version10, 508), "the next checkpoint starts a grace")
+	require.True(t, isExpired(wire.Version9, 508), "wire version 9")
+	f.state.Commit(f.state.Prepare(Input{TimeMillis: 508_000}))
+	require.False(t, isExpired(wire.Version10, 510), "during a grace")
+}
+
+// KB2105
+func TestGraceStartsAtTheTimeFloorAfterSlowClocks(t *testing.T) {
+	f := newFixture([]uint64{1000}, 10)
+	for _, millis := range []uint64{500_000, 100_000, 520_000} {
+		f.state.Commit(f.state.Prepare(Input{TimeMillis: millis, TimeFloorMillis: millis, UpgradesHeader: true}))
+	}
+	require.Equal(t, payment.CaptureGrace{StartsAt: 500, EndsAt: 540}, f.state.GetCaptureGrace())
+}

@@ -6,6 +6,7 @@ import (
 
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -27,7 +28,7 @@ func (r *Replica) buildTimedReport(now time.Time) checkpoint.Report {
 }
 
 func (r *Replica) hasExpired(entry *lane.Payment, nowMillis uint64) bool {
-	return lane.IsExpired(entry.ExpiresAt, nowMillis) && lane.ExpiresByClock(entry, r.members.ProtocolVersion)
+	return ledger.IsExpiredByClock(r.config.Ledger, r.members.ProtocolVersion, entry, nowMillis)
 }
 
 // listExpiredEntries returns the indexes of the payments of batch that have expired by the network clock, and so get no vote (R11).

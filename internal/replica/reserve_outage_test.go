@@ -6,7 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -49,4 +52,29 @@ func TestGraceDelaysAReleaseAndEndsAfterTheDurationOfTheOutage(t *testing.T) {
 	n.runFor(outageDuration + 10*time.Second)
 	require.Equal(t, gateway.DeclineExpired, captureVoucher(1).Decline)
 	n.expectFinal(owner.SignRelease(network, reserve, 980, deadline, deadline+900, 200))
+}
+
+func TestCaptureInAGraceBansNoBatcher(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	network, owner, operator := n.genesis.NetworkID, getWalletKey(5), getWalletKey(6)
+	reserve := payment.Reserve{Owner: owner.GetAddress(), Operator: operator.GetAddress(), VoucherKey: owner.GetAddress()}
+	n.expectFinal(n.signPayment(owner, reserve.ComputeAddress(), 1000))
+	startTime := n.now
+	n.restartWithOffsets(time.Hour, 5, 0, 0)
+	n.waitForEpochs(3)
+	isBannedFor := func(expiryTime time.Time) bool {
+		voucher := &payment.Voucher{Reserve: reserve, Amount: 20, ExpiresAt: uint64(expiryTime.Unix())}
+		owner.SignVoucher(network, voucher)
+		n.waitForEpochs(1)
+		epoch := n.replicas[0].header.Number + 1
+		batch := n.sealBatch(n.replicas[0], epoch+1, 0, lane.NewPayment(network, new(operator.SignCapture(network, voucher, 20, 200))))
+		for index, machine := range n.replicas {
+			machine.HandleMessage(n.now, n.replicas[(index+1)%5].config.Self, append(wire.NewMessage(checkpoint.KindInvalidBatch, epoch, 0), batch.Encoded...))
+			n.drainOutput(index)
+		}
+		n.waitForEpochs(2)
+		return len(n.replicas[0].header.Schedule.Banned) > 0
+	}
+	require.False(t, isBannedFor(startTime.Add(time.Minute)), "the voucher has expired in the outage")
+	require.True(t, isBannedFor(startTime.Add(-time.Minute)), "the voucher has expired before the outage")
 }

@@ -4,8 +4,9 @@
 
 No money moves in either case, and the shop gets a verified refusal.
 
-**A void of an unfunded rival refuses a funded payment (open),** because it spends their coin. No complete fix is possible. A validator that has not seen the funded payment cannot tell this run from one without it,
+**A void of an unfunded rival refuses a funded payment (open),** because it spends their coin. For an exact rival whose void precedes the funded entry, no fix is possible. A validator that has not seen the funded payment cannot tell this run from one without it,
 in which it must vote. And the void must spend the coin: released wallets then sign the next sequence number, and released clients take the void's receipt as the refusal of every payment of that coin.
+That does not cover a ranged rival, whose void settles a request. A void of it that spends no coin is left to try.
 
 One attempt was built: a validator opposes a void without a proof while it holds an entry of a payable rival. The table counts the funded payments that became final, of 20 each, with five replicas in virtual time and a tick of 50 ms.
 
@@ -25,7 +26,7 @@ The reference is now the hash of a public key, which signs each void (`reference
 | Gateways remember used secrets | A faulty batcher needs no gateway, and a shop could not cancel a second payment of its request |
 | Every secret derives a key | A till that stores only secrets would compute other references for its existing sales. So a prefix marks the new secrets, which leaves 192 random bits |
 
-A secret without the prefix keeps the flaw (open). Once it is public, no fix is possible: the shop and an observer then know the same, so validators cannot accept the shop's cancellation of a later payment and reject the observer's.
+A secret without the prefix kept the flaw, until it could cancel nothing (see the successors). Once it is public, nothing else helps: the shop and an observer then know the same, so validators cannot accept the shop's cancellation of a later payment and reject the observer's.
 Released clients publish it. A new client could avoid that only with a zero-knowledge proof of a SHA-256 preimage, which was not built; a new secret has the same effect.
 
 **Cost.** Earlier commands and SDKs cannot cancel with a new secret.

@@ -23,6 +23,6 @@ Released wallets, endorsements and releases all count on the whole proven balanc
 | A limit on the count or the rate of new accounts | One user could exhaust it for everybody |
 | Deleting empty accounts | Proofs and key records rely on permanent indexes, and exact payments could be replayed |
 
-**Left to try.** A release whose SDKs subtract the minimum balance, and a later one that enforces it. Or enforcing it only for the accounts beyond a count that a validator can hold.
+**Left to try.** A release whose SDKs subtract the minimum balance, and a later one that enforces it. Or enforcing it only for the accounts beyond a count that a validator can hold, or only for those that new SDKs create.
 
 **Test.** `TestOneDepositCreatesOneAccount` is expected to fail.
