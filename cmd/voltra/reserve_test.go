@@ -13,6 +13,7 @@ import (
 	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/devnet"
+	"voltra.dev/voltra/internal/statefile"
 	"voltra.dev/voltra/payment"
 )
 
@@ -64,6 +65,12 @@ func checkOfflineFares(f *payerFixture) {
 	status := f.openReserve(f.key, "rider.reserve", "20", "720h")
 	f.tapReader("rider.reserve", "bus1", "2.00", []string{"--endorsement", f.endorseReserve(status.Owner)})
 	copied, err := os.ReadFile(f.getPath("rider.reserve"))
+	require.NoError(f, err)
+	var fields map[string]json.RawMessage
+	require.NoError(f, json.Unmarshal(copied, &fields))
+	delete(fields, "seal") // A dishonest rider removes it.
+	delete(fields, "checksum")
+	copied, err = statefile.EncodeObject(fields)
 	require.NoError(f, err)
 	require.NoError(f, os.WriteFile(f.getPath("copy.reserve"), copied, 0o600))
 	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "send", f.createRequest("3.50"), "--key", f.key)
