@@ -51,7 +51,7 @@
 // A batcher packs no payment while its lane has more unsettled entries than were settled of it in the last 3 s (window.go).
 // While a tenth of the sample states saturated processors, and outside the condition RoundsFailing, that duration is the time of a
 // decision plus 800 ms. The lanes together can always have 2,048 entries in the rounds. A lane has no limit while its oldest entry is
-// younger than half of the duration, unless processors are saturated or most windows were full in the last 3 s. A full window takes one batch of voids.
+// younger than half of the duration, unless most windows were full in the last 3 s. A full window takes one batch of voids.
 //
 // A batcher seals about 8 batches in the age of the median lane's oldest entry, and at least 4 a second, unless they are full.
 // A lane lags if that age is twice the usual one and 800 ms more, or if it has no credits and twice the entries of both the least window and the median lane.

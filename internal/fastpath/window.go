@@ -152,8 +152,8 @@ func (s *windowState) getMinWindow() int { return minWindowEntryCount / len(s.la
 // countCredits returns how many further entries a lane may hold.
 func (e *Engine) countCredits(now time.Time, laneIndex int) int {
 	window, duration := &e.windows.lanes[laneIndex], e.getWindowDuration()
-	// The load of a prompt lane can rise at once, except on saturated processors, and after full windows, when it would be the whole backlog of the gateways.
-	if window.getAge(now) < duration/2 && !e.env.HasSaturatedMembers() && now.Sub(e.windows.fullAt) >= maxWindowDuration {
+	// The load of a prompt lane can rise at once, except after full windows, when it would be the whole backlog of the gateways.
+	if window.getAge(now) < duration/2 && now.Sub(e.windows.fullAt) >= maxWindowDuration {
 		return math.MaxInt
 	}
 	settledCount := countEntries(window.settled, func(batch windowBatch) bool { return now.Sub(batch.time) <= duration })

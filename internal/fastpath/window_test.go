@@ -68,11 +68,7 @@ func TestWindowIsWhatTheLaneHasSettledInItsDuration(t *testing.T) {
 		f.addDecidedBatch(0, settledCount)
 		f.addUndecidedBatch(f.epochs[1], 0, testMinWindow)
 		f.advanceWindows(0)
-		recentCreditCount := math.MaxInt
-		if hasSaturatedMembers {
-			recentCreditCount = settledCount - testMinWindow
-		}
-		require.Equal(t, recentCreditCount, f.countCredits(f.Now, 0), "credits while the entries are recent")
+		require.Equal(t, math.MaxInt, f.countCredits(f.Now, 0), "credits while the entries are recent")
 		f.advanceWindows(duration)
 		require.Equal(t, settledCount-testMinWindow, f.countCredits(f.Now, 0))
 		f.advanceWindows(time.Millisecond)

@@ -116,7 +116,6 @@ Timelines of each second and traces of the late payments showed these loops. No 
 | A lying batcher's lane held 4,244 entries in a cut, against about 450 in an honest one. Its prompt entries kept the admission open, while gateways marked the honest lanes for their full windows | Gateways avoid a lane that is far fuller or older than the others, and do not mark a lane without credits |
 | Liars packed each repeated forward at a further coin, and 35 to 45% of the entries were duplicates | With scarce credits a forward is repeated once, and a retry takes one lane |
 | After a cut, the lanes of the fastest batchers stayed undecided for 5 s. By reading, slow validators pull 8 batches in a round trip, and those batchers sealed up to 40 a second | A batcher seals about 8 batches in the time of a decision, unless they are full |
-| A prompt lane had unlimited credits on saturated processors too | Only without saturation |
 | Terminals ranked silent gateways first | [KB1901](kb1901-overload-ranks-silent-gateways-first.md) |
 | Voids and late waits | [KB1902](kb1902-voids-and-windows.md), [KB1903](kb1903-late-waits.md) |
 
@@ -149,10 +148,11 @@ In the tester's setup the kernel's groups give the slow hosts less of their core
 | Tried, and not kept | Result |
 |---|---|
 | End the stall of a large network while confidences still rise | 53% late instead of 7%, because those rounds are slower than the checkpoints |
+| No unlimited credits for a prompt lane while members state saturation. The results above include it | Undone: a model tester found that one liar of five then throttled a burst, and starved a busy payer. Without it, seven seeds with a silent fifth are unchanged, and seven with liars have 0.5 to 12% late |
 | No low priority while the lanes are full | No difference beyond that between seeds |
 | The SDK's pacing of status 503 in the simulator's tills | 2.2% late instead of 6.8% with 130 validators. It would change the workload of fault tests |
 
-**Cost.** While decisions take over 600 ms, a payment can wait up to 250 ms for its batch. A fifth that states saturation makes a lane's load rise gradually instead of at once.
+**Cost.** While decisions take over 600 ms, a payment can wait up to 250 ms for its batch.
 
 **Tests.** `TestSlowHostsRecoverFromAPartition` now allows all seeds 10 s. Expected failures: `TestSlowHostsAlwaysRecoverInThePromisedTime` with liars, and `TestOverloadOfCheckoutsKeepsTheGoodputOfSlowHosts`.
 
