@@ -205,7 +205,7 @@ func (d *depot) captureVoucher(ctx context.Context, fare *Fare, capture *Capture
 		if isRecorded && !isResumed {
 			if err := d.explainRefusal(ctx, fare, capture, &record); capture.Status != CaptureUnknown {
 				refusal = nil
-				return err
+				return errors.Join(err, d.confirmLoss(ctx, voucher, capture))
 			} else if err != nil {
 				return err
 			}
@@ -258,6 +258,27 @@ func (d *depot) isNumberCaptured(ctx context.Context, voucher *payment.Voucher) 
 		return false, fmt.Errorf("the journal has the final capture %s of its number, but its register was not read: %w", journaled.ComputeID(d.network), err)
 	}
 	return !voucher.IsCapturable(register.NextSequence), nil
+}
+
+// confirmLoss withdraws the loss of a number that has a final capture in the journal, unless a proven register still allows the voucher.
+// An absent register is only a claim. The client accepts no checkpoint before the one that has explained the loss.
+func (d *depot) confirmLoss(ctx context.Context, voucher *payment.Voucher, capture *Capture) error {
+	journaled, isJournaled := d.journaledCaptures[getVoucherNumber(voucher)]
+	if !isJournaled || capture.Status != CaptureLost {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, explanationTimeout)
+	defer cancel()
+	register, err := d.client.readAccountAfter(ctx, payment.ComputeRegisterAddress(capture.Reserve, voucher.Number/payment.VouchersPerRegister), 0)
+	if err != nil || !register.IsVerified {
+		capture.Status, capture.Loss, capture.IsOwnerDishonest = CaptureUnknown, "", false
+		return errors.Join(fmt.Errorf("the journal has the final capture %s of its number, but no gateway proves its register; "+
+			"list other gateways, or check a statement after a restore of the network", journaled.ComputeID(d.network)), err)
+	}
+	if !voucher.IsCapturable(register.NextSequence) {
+		capture.Status = CaptureUnattributed // attributeNumbers compares the vouchers.
+	}
+	return nil
 }
 
 // shareResult is sync.OnceValues with a channel, on which testing/synctest can advance its clock.

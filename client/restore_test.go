@@ -82,6 +82,8 @@ func TestLostCaptureOfALostDepositDeniesNoRider(t *testing.T) {
 		fares := []Fare{f.takeFare("reserve", 200)}
 		require.Equal(t, "captured 200", f.captureFares("journal", fares))
 		f.restoreNetwork(lastEpoch, 20*time.Second)
+		require.Equal(t, "unknown 200", f.captureFares("journal", fares), "an absent register has no proof")
+		require.Equal(t, "captured 50", f.captureFares("journal", []Fare{f.takeFare("reserve", 50)}))
 		require.Equal(t, "lost unfunded 200", f.captureFares("journal", fares))
 	})
 }
@@ -103,6 +105,23 @@ func TestHiddenRegisterCausesNoSecondCapture(t *testing.T) {
 			})[0]
 			require.Equal(t, CaptureEarlier, repeated.Status)
 			require.Equal(t, first.PaymentID, repeated.PaymentID)
+		}
+		require.EqualValues(t, 200, f.readRevenue())
+	})
+}
+
+// KB2141.
+func TestHiddenRegisterTurnsNoCaptureIntoALoss(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.requireReserve("reserve", 300, time.Hour)
+		fares := []Fare{f.takeFare("reserve", 200)}
+		require.Equal(t, "captured 200", f.captureFares("journal", fares))
+		register := payment.ComputeRegisterAddress(f.reserve.ComputeAddress(), fares[0].Voucher.Voucher.Number/payment.VouchersPerRegister)
+		lyingGateway := routeRequests(register.String(), f.serveAbsence(f.serveGateway), f.serveGateway)
+		for _, delay := range []time.Duration{time.Minute, 2 * time.Hour} { // The second one passes the deadline.
+			time.Sleep(delay)
+			require.Equal(t, "unknown 200", f.captureFares("journal", fares, lyingGateway))
+			require.Equal(t, "captured_earlier 200", f.captureFares("journal", fares))
 		}
 		require.EqualValues(t, 200, f.readRevenue())
 	})

@@ -51,6 +51,10 @@ func (w *Wallet) RefundAtTill(ctx context.Context, refund payment.Refund, till T
 	}
 	defer unlock()
 	stored, sums, err := w.refunds.FindRefund(entry)
+	isRepeat := stored != nil && stored.SaleID == entry.SaleID && stored.Amount == entry.Amount
+	if err == nil && isRepeat {
+		err = w.compareRefund(ctx, refund, stored)
+	}
 	switch {
 	case err != nil:
 	case stored == nil:
@@ -60,19 +64,10 @@ func (w *Wallet) RefundAtTill(ctx context.Context, refund payment.Refund, till T
 		if err == nil {
 			err = w.reserveRefund(entry, refund.Sale.Amount, till)
 		}
-	case stored.SaleID != entry.SaleID || stored.Amount != entry.Amount:
+	case !isRepeat:
 		err = &DeclinedError{Code: CodeRefundIDConflict, Detail: fmt.Sprintf("refund %q of this reference exists with %s, or for another payment; a further refund needs its own ID", refund.ID, payment.FormatAmount(stored.Amount))}
 	case stored.Paid != nil:
 		paid := stored.Paid
-		if record, err := w.compareSale(ctx, refund.GetRequest(network)); err != nil {
-			return payment.Signed{}, Result{}, err
-		} else if record.IsLost() { // The refund is only reserved again.
-			stored.Paid = nil
-			if err := w.refunds.RecordPayment(stored); err != nil {
-				return payment.Signed{}, Result{}, err
-			}
-			break
-		}
 		return paid.Payment, Result{
 			PaymentID: w.computeID(&paid.Payment), Status: payment.StatusFinal, Epoch: paid.Epoch, Evidence: EvidenceWallet, IsRepeat: true, IsRepeatVerified: true, PaidAt: paid.PaidAt,
 		}, nil
@@ -83,6 +78,23 @@ func (w *Wallet) RefundAtTill(ctx context.Context, refund payment.Refund, till T
 		return payment.Signed{}, Result{}, err
 	}
 	return w.payRefund(ctx, &refund, cmp.Or(stored, entry), stored == nil)
+}
+
+// compareRefund clears stored.Paid if a restore has lost the refund, which stays reserved. It then fails unless the restored ledger has the sale.
+func (w *Wallet) compareRefund(ctx context.Context, refund payment.Refund, stored *walletlog.RefundEntry) error {
+	record, err := w.compareSale(ctx, refund.GetRequest(w.config.Client.config.Network.GetID()))
+	if err != nil || !record.IsLost() {
+		return err
+	}
+	stored.Paid, refund.Receipt = nil, nil // A receipt of the lost chain still verifies.
+	if err := w.refunds.RecordPayment(stored); err != nil {
+		return err
+	}
+	if w.verifySale(ctx, &refund) != nil { // It is no decline, because the lost payment can apply again until it expires.
+		return &OutcomeUnknownError{Cause: fmt.Errorf("a restore of the network has lost the refund, and no gateway proves its sale %s, so nothing was sent; "+
+			"list an archive as a gateway, and repeat the refund if a statement has the sale", w.computeID(&refund.Sale))}
+	}
+	return nil
 }
 
 // hasRecord is true after an error too, which Send then reports.

@@ -25,6 +25,21 @@ test("KB2020: a depot captures again what a restore has lost, and reports it as 
   assert.equal(ledger.balance, 1700n);
 });
 
+test("KB2141: a gateway that omits a register turns no final capture of the journal into a loss", async (context) => {
+  const [ledger, journal] = [await startLedger(context), createStorage()];
+  const wallet = await ledger.openStorage();
+  await ledger.fundReserve(wallet, 300n, HOUR_SECONDS);
+  const fares = [await takeFare(wallet, 200n)];
+  assert.equal(await ledger.captureFares(fares, journal), "captured 200");
+  const { registers } = ledger;
+  for (const delaySeconds of [60, 2 * HOUR_SECONDS]) { // The second one passes the deadline.
+    Object.assign(ledger, { registers: new Map(), finalTimes: new Map() }).passSeconds(delaySeconds);
+    assert.equal(await ledger.captureFares(fares, journal), "unknown 200");
+    Object.assign(ledger, { registers }).passSeconds(1);
+    assert.equal(await ledger.captureFares(fares, journal), "captured_earlier 200");
+  }
+});
+
 for (const isExtension of [false, true]) {
   test(`KB2021: a reserve opens again after a restore has lost its ${isExtension ? "extension" : "account"}`, async (context) => {
     const ledger = await startLedger(context);

@@ -237,6 +237,7 @@ class Depot {
   async #explainRefusal(item: Item, record: JournalRecord): Promise<boolean> {
     const { voucher, tap, capture } = item;
     const getSeconds = (millis = 0) => Math.floor(millis / 1000);
+    const journaled = this.journal.getJournaledCapture(voucher);
     const registerCheckpoint = await runCertifiedCall(this.call.context, { timeoutMillis: EXPLANATION_TIMEOUT_MILLIS, signal: this.call.signal }, async (call) => {
       for (let minCheckpoint = record.epoch ?? 0; ; ) {
         const { balance, checkpoint, hasCurrentCheckpoint } = await call.readExistingAccount(capture.reserve, minCheckpoint);
@@ -246,6 +247,9 @@ class Depot {
         const state = classifyRefusal(voucher, tap.amount, {
           balance, balanceCutoffSeconds, register: register.nextSequence, registerCutoffSeconds: getSeconds(register.checkpoint?.cutoffMillis), nowSeconds, grace,
         });
+        if (state.status === "lost" && journaled && !register.isVerified) { // An absent register is only a claim.
+          throw new Error(`the journal has the final capture ${await computePaymentId(this.#networkId, journaled)} of its number, but no gateway proves its register; list other gateways, or check a statement after a restore of the network`);
+        }
         // An older checkpoint can lack the deposit that the voucher was signed for, or its capture. A register only rises.
         if (state.status !== "lost" || (hasCurrentCheckpoint && this.#startMillis - checkpoint!.cutoffMillis <= MAX_CLOCK_OFFSET_MILLIS)) {
           Object.assign(capture, state);
@@ -279,6 +283,7 @@ class Depot {
       const isOwn = record.status === "pending" && (await computePaymentId(this.#networkId, record.payment)) === found.paymentId;
       return this.#recordFinalCapture(item, { status: "final", payment, type: tap.type, tap_id: tap.tapId }, isOwn);
     }
+    if (this.journal.getJournaledCapture(voucher)) return; // attributeNumbers compares the vouchers.
     if (capture.loss !== "expired") capture.detail = "this journal has no final capture of its number, and no gateway proves one; use the journal that has it, or add an archive as a gateway";
     else if (await this.#hasNoPayment(sale, checkpoint)) capture.status = "lost";
     else capture.detail = "a later term has overwritten its register, and this journal has no final capture of it; it is lost unless another journal has one";
