@@ -187,22 +187,29 @@ func TestGatewayReplacesFaultyAggregators(t *testing.T) {
 			}
 			n := newNetwork(t)
 			faulty := n.certifiers[testGateway].rankings[0].chooseAggregators(n.getLane().aggregators, func(protocol.ValidatorIndex) bool { return false })[:faultyCount]
+			dropsHonestAnswers := false
 			n.editMessage = func(from, _ protocol.ValidatorIndex, payload []byte) []byte {
-				if wire.Kind(payload[0]) == wire.KindBatchSignatures && slices.Contains(faulty, from) {
+				switch isAnswer := wire.Kind(payload[0]) == wire.KindBatchSignatures; {
+				case isAnswer && slices.Contains(faulty, from):
 					return editAnswer(payload)
+				case isAnswer && dropsHonestAnswers:
+					return nil
 				}
 				return payload
 			}
 			require.Equal(t, expectedRoundCount, n.countRounds(n.addBatch(3)[0]), "%d %s", faultyCount, name)
 			n.rankAggregators()
 			if name == "forging" { // An answer after the completion is not verified, so a forger can delay one more batch.
-				n.countRounds(n.addBatch(3)[0])
+				ticket := n.addBatch(3)[0]
+				dropsHonestAnswers = true
+				n.runRound(ticket)
+				dropsHonestAnswers = false
+				require.LessOrEqual(t, n.countRounds(ticket), retryRounds)
 				n.rankAggregators()
 			}
 			require.Equal(t, 1, n.countRounds(n.addBatch(3)[0]))
 			for _, asked := range n.askedAggregators {
-				isUnverified := name == "forging" && faultyCount == provenFanout && !n.certifiers[testGateway].forgers.HasPeer(asked)
-				require.True(t, isUnverified || !slices.Contains(faulty, asked), "%d %s", faultyCount, name)
+				require.NotContains(t, faulty, asked, "%d %s", faultyCount, name)
 			}
 		}
 	}

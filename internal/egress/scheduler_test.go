@@ -112,16 +112,19 @@ func TestHigherClassLeavesOnlyTheLeastRateToLowerOnes(t *testing.T) {
 
 func TestClassesYieldToOtherTrafficInTheOrderOfPriority(t *testing.T) {
 	for yielding := ClassAgreement; yielding < ClassCount; yielding++ {
-		link, queueDelay := newTestLink(125_000_000), classPolicies[yielding].maxQueueDelay*3/2
-		initial := link.GetStatus()
-		link.delayPeers(12, queueDelay)
-		link.measureRates(ambientPeriod + 2*time.Second)
-		for class, status := range link.GetStatus() {
-			expected := initial[class].BytesPerSecond
-			if Class(class) >= min(yielding, ClassCatchUp) {
-				expected = int(classPolicies[class].minFactor) * minBaseBytesPerSecond
+		// A queue that outlasts two ambientPeriods counts only beyond the documented 250 ms of noise.
+		for duration, noiseDelay := range map[time.Duration]time.Duration{10 * time.Second: 0, 30 * time.Second: 250 * time.Millisecond} {
+			link, queueDelay := newTestLink(125_000_000), classPolicies[yielding].maxQueueDelay*3/2+noiseDelay
+			initial := link.GetStatus()
+			link.delayPeers(12, queueDelay)
+			link.measureRates(duration)
+			for class, status := range link.GetStatus() {
+				expected := initial[class].BytesPerSecond
+				if Class(class) >= min(yielding, ClassCatchUp) {
+					expected = int(classPolicies[class].minFactor) * minBaseBytesPerSecond
+				}
+				require.Equal(t, ClassStatus{QueueDelay: queueDelay, BytesPerSecond: expected}, status, "class %v after %v", Class(class), duration)
 			}
-			require.Equal(t, ClassStatus{QueueDelay: queueDelay, BytesPerSecond: expected}, status, "class %v", Class(class))
 		}
 	}
 }

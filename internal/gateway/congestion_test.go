@@ -56,11 +56,11 @@ func TestOverdueTimeOfFullLanesDoesNotFollowTheMeasuredDelay(t *testing.T) {
 	f := newFixture(t)
 	f.router.medianDelay = maxTimeout / 2
 	f.submitBacklog(2 * minOverdueCount)
-	f.runWithFullLanes(overdueTime)
+	f.runWithFullLanes(overdueTime + (standingTickCount-1)*validatortest.TickInterval)
 	if limit := f.controller.Limit; limit != maxTrackedPayments {
-		t.Fatalf("the limit is %g before a payment is overdue, expected %d", limit, maxTrackedPayments)
+		t.Fatalf("the limit is %g before a payment is overdue for standingTickCount ticks, expected %d", limit, maxTrackedPayments)
 	}
-	if f.runWithFullLanes(standingTickCount * validatortest.TickInterval); !f.isNewPaymentDeclined() {
+	if f.runWithFullLanes(validatortest.TickInterval); !f.isNewPaymentDeclined() {
 		t.Error("a payment is admitted behind overdue ones")
 	}
 }

@@ -35,5 +35,6 @@ func TestReadmeNamesExactlyTheOpenBugsAndTheLossesFirst(t *testing.T) {
 		}
 	}
 	losses, _, _ := strings.Cut(string(readme), "These lose nothing:")
-	require.ElementsMatch(t, listBugIDs(lossRows, rowPattern), listBugIDs(losses, idPattern), "README.md (list B) must start with the losses and wrong answers (list A)")
+	require.ElementsMatch(t, listBugIDs(lossRows, rowPattern), regexp.MustCompile(idPattern).FindAllString(losses, -1),
+		"README.md (list B) must start with the losses and wrong answers (list A), and name each once there")
 }

@@ -282,7 +282,7 @@ func newFastScheduler() *egress.Scheduler {
 }
 
 func TestServerDividesItsRateEquallyAmongThePeers(t *testing.T) {
-	const chunkBytes, seconds = 256 << 10, 10
+	const chunkBytes, seconds, documentedBytesPerSecond = 256 << 10, 10, 12 << 20
 	for _, peerCount := range []int{1, 8} {
 		synctest.Test(t, func(t *testing.T) {
 			sentBytes := make([]int, peerCount)
@@ -298,7 +298,7 @@ func TestServerDividesItsRateEquallyAmongThePeers(t *testing.T) {
 				time.Sleep(10 * time.Millisecond)
 			}
 			server.Close()
-			expected := seconds*egress.MaxBytesPerSecond/peerCount + egress.MaxBurstBytes/peerCount
+			expected := seconds*documentedBytesPerSecond/peerCount + egress.MaxBurstBytes/peerCount
 			if slices.Min(sentBytes) < expected-2*chunkBytes || slices.Max(sentBytes) > expected+2*chunkBytes {
 				t.Errorf("the peers received %v bytes, expected about %d each", sentBytes, expected)
 			}

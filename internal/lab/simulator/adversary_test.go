@@ -1,9 +1,11 @@
 package simulator
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -56,14 +58,30 @@ func listHonest(config Config) (honest []protocol.ValidatorIndex) {
 	return honest
 }
 
-// expectContestedBeforeOutcomes runs config with fixed rounds. Interim steps settle most conflicts within adversary.ShopDelay.
-func expectContestedBeforeOutcomes(t *testing.T, config Config) {
+// computeMedianSignalDelay returns the median time until the terminal of a rival has seen contested or the outcome.
+func computeMedianSignalDelay(result *Result) history.Millis {
+	var delays []time.Duration
+	for _, record := range result.History.Payments {
+		if record.Class == workload.ClassRival {
+			delays = append(delays, cmp.Or(record.ContestedAfter, record.Latency))
+		}
+	}
+	slices.Sort(delays)
+	return history.ConvertToMillis(delays[(len(delays)-1)/2])
+}
+
+// expectContestedBeforeOutcomes runs config with fixed rounds, because interim steps settle most conflicts within adversary.ShopDelay.
+// The terminals of defaultResult, which has interim steps, must see contested or the outcome within the same bound.
+func expectContestedBeforeOutcomes(t *testing.T, config Config, defaultResult *Result) {
 	t.Helper()
 	config.EditTiming = func(timing *replica.Timing) { timing.HasFixedRounds = true }
 	result := runSuccessfully(t, config)
 	expectEveryOutcome(t, result)
 	if result.ContestedLatency.Count == 0 || result.ContestedLatency.P50 >= result.ConflictLatency.P50 {
 		t.Fatalf("terminals did not see contested before the outcomes:\n%s", result.FormatText())
+	}
+	if delay := computeMedianSignalDelay(defaultResult); delay >= result.ConflictLatency.P50 {
+		t.Fatalf("with interim steps, terminals saw contested or the outcome after %v, expected under %v", delay, result.ConflictLatency.P50)
 	}
 }
 
@@ -79,7 +97,7 @@ func TestLyingModes(t *testing.T) {
 					t.Fatalf("no rivals reached the vote:\n%s", result.FormatText())
 				}
 				if adversary.SplitsRivals(mode) {
-					expectContestedBeforeOutcomes(t, config)
+					expectContestedBeforeOutcomes(t, config, result)
 				}
 				config.Faults = GenerateFaults(config, 2)
 				runSuccessfully(t, config)
