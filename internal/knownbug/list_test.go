@@ -12,9 +12,9 @@ import (
 
 func TestKnownIssuesListExactlyTheMarkedBugs(t *testing.T) {
 	repository, marked, listed := os.DirFS("../.."), map[string]bool{}, map[string]bool{}
-	markPattern := regexp.MustCompile(`ExpectFailure\(t, "(KB\d+)"`)
+	markPattern := regexp.MustCompile(`(?:ExpectFailure\(t|expectFailure\(context), "(KB\d+)"`)
 	require.NoError(t, fs.WalkDir(repository, ".", func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(path, "_test.go") {
+		if err != nil || !strings.HasSuffix(path, "_test.go") && !strings.HasSuffix(path, ".test.js") {
 			return err
 		}
 		source, err := fs.ReadFile(repository, path)

@@ -8,6 +8,7 @@ and further reports settle it. Exhausted budgets of batch requests (KB36) fit to
 **Failed attempts.** Fourteen simulator runs of the unfixed code did not show the stall. They had 160 validators, a fifth in the modes `mixed` or `silent`, a crash of 21% for 8 s, and 100 or 300 payments/s.
 Their slowest payment took 8.4 s. The run on many machines was not repeated.
 Five runs of the present code did not show it either. They had exactly 100 honest validators beside 32 in the mode `mixed`: three at 50 payments/s with the others down for 28 s, and two at 1,500 payments/s for 10 s. Their slowest payment took 5.1 s.
-So no expected failure exists. The wait of the restarted validators in that run is [KB1020](kb213-paced-checkpoints.md).
+The wait of the restarted validators in that run is [KB1020](kb213-paced-checkpoints.md).
 
 **Test.** `TestHundredOf160ValidatorsFormCheckpoint` has those counts, and fails without provisional entries.
+The expected failure `TestHundredOf160ValidatorsSettleLocksOnTwoRivals` has them with the open mechanism of [KB17](kb17-liars-between-thresholds.md). It does not show that this caused the stall.

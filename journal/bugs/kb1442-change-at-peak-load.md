@@ -6,4 +6,4 @@
 
 **Left to try.** No fix was built. Handovers could cover changes of the seats.
 
-**Test.** None.
+**Test.** `TestAdmissionKeepsTheLatencyOnBusyLinks`, an expected failure with 10 simulated validators.

@@ -1,0 +1,40 @@
+# Weakened tests, and tests for the open bugs
+
+A model that had not written these changes restored each original assertion, or wrote one as strict for today's design. No verdict found a broken promise.
+
+## Weakened tests
+
+| Test | The original assertion today | Verdict |
+|---|---|---|
+| Lane shedding | It starts three ticks later, as [the limits](../docs/reference/limits.md) say. No promise has the old time | `TestLoadSheddingStartsAtTheDocumentedTime` pins that tick with literals. `TestOverdueTimeOfFullLanesDoesNotFollowTheMeasuredDelay` had a window of four ticks, and has one again. In `TestEntryFreesItsShareOfTheLimit`, the time is only the setup |
+| The unread HTTP/2 burst | Fails: at 3 s the admitted requests hold the client's share. They wait for their bodies until the documented 10 s | The old time was that of a memory for rejections, which no longer exists. The test now bounds all three counters at 3 s, and requires zero at 10 s instead of 11 s |
+| `TestGatewayReplacesFaultyAggregators` | Fails: a forger whose answer always follows an honest one is never verified, and was still asked for the sixth batch. It delayed none | Restored without its exception. The test drops the honest answers of one round, so that the forger matters once |
+| `TestClassesYieldToOtherTrafficInTheOrderOfPriority` | Passes at 10 s. By 20 s, the rates rise in a standing queue that counts as noise, as documented | Restored. A second case has 250 ms more, and lasts 30 s |
+| `TestServerDividesItsRateEquallyAmongThePeers` | The rates of 4 and 8 MiB/s are gone, and the documented one is 12 MiB/s | It took that from the product's constant, and now has the literal. The tolerance is the original one |
+| `TestLyingModes` | Fails with interim steps: in 12 of 32 runs no terminal sees `contested`, because the outcome comes first | The default timing is checked again: the median of `contested` or the outcome must meet the bound of fixed rounds. It is 192 to 258 ms, against 296 ms or more |
+| Two tests with three fifths of the clocks ahead | Fails with 5 and 150 validators. The promises cover only a minority of the clocks | This is KB255, so `TestThreeFifthsOfTheClocksMoveNoCheckpointTime` is its expected failure. A new test requires right dates with 74 of 150 clocks ahead. `TestReplacedReportHasTheNetworkClock` keeps the replaced report |
+
+## Replaced tests
+
+- **`TestReadmeNamesExactlyTheOpenBugsAndTheLossesFirst`** is stricter in that it covers every row and the order, and it fails if the README loses its dividing sentence. It no longer required each loss to be named only once. That is restored.
+- **`recoverLostQuorum` in the fault scenarios also accepts `ErrUnverifiedCopy`.** That is right: the scenario restores backups of running validators, which lack votes, and the manual then leads to `--accept-lost-votes`.
+  No check, limit or exemption has changed, and any other error still fails the run. The scenario does not require the refusal; the tests of `storage` do.
+
+## Expected failures
+
+Each was run without its mark. The simulator's figures are from single seeded runs, of at most 26 s on one busy core. Where only many machines show a bug, the test has its mechanism at a small load.
+
+| Bug | Test | Result |
+|---|---|---|
+| KB14 | `TestHundredOf160ValidatorsSettleLocksOnTwoRivals` | No checkpoint in 30 s. This is KB17 with the counts of KB14; the cause of that run stays unconfirmed |
+| KB25, split votes | `TestRoundsSettleDoubleSpendsThatLiarsSplit` | With a checkpoint every 5 s, the p99 of double spends is 6.1 s. With the usual 2 s, it was 1.8 to 2.7 s. Without liars, the rounds of 150 validators settled an even split |
+| KB25, 38% cut off | `TestModelledNetworkKeepsTheLatencyWith38PercentCutOff` | A p99 of 2.7 s, with the parameters of 2,000 validators at 300 payments/s |
+| KB25, restarts | `TestRestartOfAnEighthAmongLiarsKeepsTheLatency` | A p99 of 4.0 s, against 1.1 s without the restart. Four other seeds had 2.7 to 4.3 s, and one with full flooding batches 6.1 s. Four groups 3 s apart had 11.7 s |
+| KB280 | `TestArchivePageWithManyElementsIsNotDecoded` | One page decodes to 209,715 entries, where a full one has 1,000. The chunks of one byte have no test |
+| KB650 | `TestFrequentRangedPayersAreNoSlowerThanOthersWhileRoundsStall` | A p99 of 3.2 s with 4 payers, against 1.9 s with 20,000 |
+| KB900 | `TestCheckoutsGetBatchCertificatesWhileRoundsStall` | 34 attestation messages per validator and second with 30% cut off, against none |
+| KB901 | `torsion.test.js` | 20 times the processor time of honest votes |
+| KB902 | `TestFaultyGatewaysOrderNoMoreAnswersThanThePeakLoad` | 200 faulty gateways of 1,000 get 2,692 answers a second, where the peak load needs 1,200 |
+| KB1061 | `TestBatchCertificatesContinueAfterAChangeOfKeys` | The first epoch after the boundary has no batch certificate |
+| KB1442 | `TestAdmissionKeepsTheLatencyOnBusyLinks` | With 10 validators, a p99 of 2.8 s, against 0.85 s without the admission |
+| KB1445 | `TestPrivateBatchFailsNoReadOfAnotherAccount` | Reads of an unrelated account fail |
