@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"voltra.dev/voltra/internal/failover"
 	"voltra.dev/voltra/payment"
 )
@@ -63,6 +65,7 @@ func (c *Client) SubmitBatch(ctx context.Context, entries []BatchEntry) []BatchR
 		groupSize = largeProofGroupSize
 	}
 	call := &batchCall{client: c, ctx: ctx, schedule: newBatchSchedule(payments), changed: sync.NewCond(&c.mutex), aloneSlots: make(chan struct{}, maxConcurrentGroups*groupSize)}
+	call.findFundedPayers()
 	call.dispatchGroups(groupSize)
 	call.running.Wait()
 	return results
@@ -80,6 +83,29 @@ type batchCall struct {
 	changed    *sync.Cond
 	schedule   *batchSchedule
 	groupCount int
+}
+
+// findFundedPayers reads the balance of each payer whose deferred debits could take longer than that read, at one round trip each.
+func (b *batchCall) findFundedPayers() {
+	var reads errgroup.Group
+	reads.SetLimit(maxConcurrentGroups)
+	for address, payer := range b.schedule.accounts {
+		if len(payer.credits) == 0 || len(payer.debits) <= maxConcurrentGroups || !slices.ContainsFunc(payer.debits, func(debit *batchPayment) bool { return debit.signed.IsRanged() }) {
+			continue
+		}
+		reads.Go(func() error {
+			ctx, cancel := context.WithTimeout(b.ctx, b.client.config.Timeout)
+			defer cancel()
+			account, _ := b.client.GetAccount(ctx, address) // A failure leaves a balance of 0.
+			payer.defersNothing = !slices.ContainsFunc(payer.debits, func(debit *batchPayment) bool {
+				isUnfunded := debit.signed.Amount > account.Balance
+				account.Balance -= debit.signed.Amount
+				return isUnfunded
+			})
+			return nil
+		})
+	}
+	_ = reads.Wait() // No read returns an error.
 }
 
 // dispatchGroups returns once each payment is settled.

@@ -37,11 +37,11 @@ type batchAccount struct {
 	// blocker is nil, or the debit for which the later ones wait in held. It can wait there for credits itself.
 	blocker *batchPayment
 	held    []*batchPayment
-	// hasGap means that a debit has waited for an earlier sequence number until its timeout.
+	// hasGap means that a debit has waited for an earlier sequence number or an unknown credit until its timeout.
 	hasGap bool
 	// hasUnknownCredit means that a credit has ended without an outcome, so a repeat of the batch can still apply it.
 	hasUnknownCredit bool
-	// defersNothing means that the batch has stalled behind a deferred debit, which can fund those credits.
+	// defersNothing means that its balance covers all debits, or that the batch has stalled behind a deferred one, which can fund the credits.
 	defersNothing bool
 }
 
@@ -114,10 +114,13 @@ func (s *batchSchedule) takeGroup(size int) (group, behindGap []*batchPayment) {
 }
 
 func (s *batchSchedule) deferPayment(next *batchPayment) (isDeferred bool) {
-	payer, credit := next.payer, findUnsettled(&next.payer.credits)
-	next.isDeferred = next.signed.IsRanged() && !payer.defersNothing && credit != nil && credit.order < next.order && findUnsettled(&payer.debits) != next
-	if next.isDeferred {
+	payer, credit, first := next.payer, findUnsettled(&next.payer.credits), findUnsettled(&next.payer.debits)
+	canOvertake := next.signed.IsRanged() && !payer.defersNothing && first != next
+	if next.isDeferred = canOvertake && credit != nil && credit.order < next.order; next.isDeferred {
 		s.holdForCredits(next)
+	} else if canOvertake && payer.hasUnknownCredit {
+		payer.blocker = first
+		return next.holdIfBlocked()
 	}
 	return next.isDeferred
 }
@@ -191,7 +194,7 @@ func (s *batchSchedule) settlePayment(settled *batchPayment, hasGap bool) {
 		settled.payee.hasUnknownCredit = true
 	}
 	if payer := settled.payer; payer.blocker == settled {
-		payer.hasGap = hasGap
+		payer.hasGap = hasGap || settled.omitsVoid && settled.result.Evidence == ""
 		s.releaseHeld(payer)
 	}
 	s.releaseIfFunded(settled.payee)

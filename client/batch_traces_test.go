@@ -65,7 +65,10 @@ func (l *traceLedger) applyPayment(signed *payment.Signed, isVoid bool) any {
 
 // ServeHTTP takes a payment with a reference for a malformed one.
 func (l *traceLedger) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if request.Method == http.MethodGet {
+	if strings.Contains(request.URL.Path, "/accounts/") {
+		writeJSON(writer, http.StatusOK, map[string]string{"network_id": l.network.String(), "balance": "1000", "next_sequence": "0"})
+		return
+	} else if request.Method == http.MethodGet {
 		writeJSON(writer, http.StatusOK, payment.ValidatorStatus{NetworkID: l.network})
 		return
 	}
@@ -228,6 +231,40 @@ func TestBatchVoidsNoPaymentBehindAnUnknownCredit(t *testing.T) {
 		for _, result := range c.SubmitBatch(t.Context(), []BatchEntry{{&credit, ExpectAnySale()}, {&debit, ExpectAnySale()}}) {
 			require.ErrorAs(t, result.Err, new(*OutcomeUnknownError))
 		}
+		time.Sleep(time.Second)
+		require.Empty(t, ledger.outcomes)
+	})
+}
+
+func (f *fakeNetwork) signRangedEntry(payer, payee byte, amount uint64, nonce int) BatchEntry {
+	fields := payment.Payment{Kind: payment.KindTransfer, LastEpoch: 99, Payee: payment.NewKey([32]byte{payee}).GetAddress(), Amount: amount, ExpiresAt: 4e9 + uint64(nonce)}
+	signed, _ := payment.NewKey([32]byte{payer}).Sign(f.GetID(), fields)
+	return BatchEntry{&signed, ExpectAnySale()}
+}
+
+// KB2016
+func TestRangedPaymentsThatNeedNoCreditShareTheirRequests(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		var entries []BatchEntry
+		for index := range 400 {
+			entries = append(entries, f.signRangedEntry(byte(1+index%2), byte(2-index%2), 1, index))
+		}
+		startTime := time.Now()
+		for _, result := range f.submitToLedger(t, entries) {
+			require.NoError(t, result.Err)
+		}
+		require.Less(t, time.Since(startTime), 3*time.Second)
+	})
+}
+
+// KB2017
+func TestRangedPaymentOvertakesNoneBehindAnUnknownCredit(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		credit, _ := payerKey.Sign(f.GetID(), payment.Payment{Sequence: 1, Payee: payment.NewKey([32]byte{2}).GetAddress(), Amount: 500, ExpiresAt: 4e9})
+		ledger := f.newTraceLedger()
+		c := f.newClient(t, ledger.ServeHTTP)
+		c.config.TrustGateways = true
+		c.SubmitBatch(t.Context(), []BatchEntry{{&credit, ExpectAnySale()}, f.signRangedEntry(2, 3, 1400, 0), f.signRangedEntry(2, 3, 1000, 1)})
 		time.Sleep(time.Second)
 		require.Empty(t, ledger.outcomes)
 	})

@@ -2,7 +2,7 @@ package walletlog
 
 // The log is a header followed by writes. Each part ends with its big-endian CRC-32C. docs/formats/payment.md has the fields.
 //
-//	header: "voltra/wallet/4\n" | network_id 32 | payer 32 | index_generation u64 | synced_size u64 | refund_count u64 | crc
+//	header: "voltra/wallet/5\n" | network_id 32 | payer 32 | index_generation u64 | synced_size u64 | refund_count u64 | crc
 //	write:  record length u16 | 9 counters u64 | record, or nothing | crc
 //	record: 0x80 + state u8 | payment | signature 64 | handed_over_at u64 | epoch u64 | paid_at u64 | reason u8 | flags u8
 //
@@ -22,10 +22,12 @@ import (
 )
 
 const (
-	currentVersion = 4
-	magic          = "voltra/wallet/4\n"
-	ownerSize      = 32 + 32
-	headerSize     = len(magic) + ownerSize + 3*8 + crc32.Size
+	currentVersion = 5
+	magic          = "voltra/wallet/5\n"
+	// version4Magic starts a file with the same layout, in which no payment is lost.
+	version4Magic = "voltra/wallet/4\n"
+	ownerSize     = 32 + 32
+	headerSize    = len(magic) + ownerSize + 3*8 + crc32.Size
 	// writePrefixSize is the number of bytes before the record of a write.
 	writePrefixSize = 2 + 9*8
 	// recordSuffixSize is the number of bytes after the payment of a record.
@@ -98,14 +100,17 @@ func (d *decodedLog) extendsSource(source []byte) bool {
 
 // decodeLog drops a torn tail.
 func decodeLog(encoded []byte, account owner) (decodedLog, error) {
-	if !bytes.HasPrefix(encoded, []byte(magic)) {
+	version := currentVersion
+	if bytes.HasPrefix(encoded, []byte(version4Magic)) {
+		version = 4
+	} else if !bytes.HasPrefix(encoded, []byte(magic)) {
 		return decodeLegacyLog(encoded, account)
 	}
 	fields, writes, err := decodeHeader(encoded, account, 3)
 	if err != nil {
 		return decodedLog{}, err
 	}
-	decoded, rest := decodedLog{version: currentVersion, indexGeneration: fields[0], syncedSize: fields[1], refundCount: fields[2]}, writes
+	decoded, rest := decodedLog{version: version, indexGeneration: fields[0], syncedSize: fields[1], refundCount: fields[2]}, writes
 	for write, size := decodeWrite(rest); size > 0; write, size = decodeWrite(rest) {
 		if decoded.Counters, rest = write.Counters, rest[size:]; write.Record.State != 0 {
 			decoded.Records = append(decoded.Records, write.Record)

@@ -27,7 +27,7 @@ interface Member extends ScheduledPayment {
   result?: Promise<Result>;
 }
 
-export async function submitBatch(context: SubmissionContext, entries: readonly BatchEntry[], options: BatchOptions): Promise<PromiseSettledResult<Result>[]> {
+export async function submitBatch(context: SubmissionContext, entries: readonly BatchEntry[], options: BatchOptions, readBalance: (address: string) => Promise<bigint>): Promise<PromiseSettledResult<Result>[]> {
   checkTimeout(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS);
   const listed: (Member | { reason: unknown })[] = [];
   for (const { signed, sale, start } of entries) {
@@ -40,7 +40,9 @@ export async function submitBatch(context: SubmissionContext, entries: readonly 
       listed.push({ reason });
     }
   }
-  await new BatchCall(context, listed.filter((member) => "signed" in member), options).dispatchGroups();
+  const call = new BatchCall(context, listed.filter((member) => "signed" in member), options);
+  await call.schedule.findFundedPayers(MAX_CONCURRENT_GROUPS, readBalance);
+  await call.dispatchGroups();
   return Promise.allSettled(listed.map((member) => ("signed" in member ? member.result! : Promise.reject(member.reason))));
 }
 
@@ -89,7 +91,7 @@ class BatchCall {
     const result = member.submission.awaitResult();
     void result.then(() => undefined, (error) => (error instanceof OutcomeUnknownError ? error : undefined)).then((unknown) => {
       this.#aloneCount--;
-      this.settleMember(member, result, unknown !== undefined && !member.submission.hasInvalidSignature, unknown?.code === GAP_CODE);
+      this.settleMember(member, result, unknown !== undefined && !member.submission.hasInvalidSignature, unknown !== undefined && (unknown.code === GAP_CODE || member.submission.omitsVoid));
       if (this.#aloneQueue.length > 0) this.submitAlone(this.#aloneQueue.shift()!);
     });
   }

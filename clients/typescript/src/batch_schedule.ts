@@ -36,7 +36,7 @@ interface Account<T> {
   hasGap?: boolean;
   /** A credit has ended without an outcome, so a repeat of the batch can still apply it. */
   hasUnknownCredit?: boolean;
-  /** The batch has stalled behind a deferred debit, which can fund those credits. */
+  /** Its balance covers all debits, or the batch has stalled behind a deferred one, which can fund the credits. */
   defersNothing?: boolean;
 }
 
@@ -92,10 +92,22 @@ export class BatchSchedule<T extends ScheduledPayment> {
   }
 
   #deferPayment(next: T): boolean {
-    const { credits, debits, defersNothing } = this.#getPayer(next);
-    next.isDeferred = next.signed.ranged !== undefined && !defersNothing && (findUnsettled(credits)?.order ?? Infinity) < next.order! && findUnsettled(debits) !== next;
+    const payer = this.#getPayer(next);
+    const first = findUnsettled(payer.debits)!;
+    const canOvertake = next.signed.ranged !== undefined && !payer.defersNothing && first !== next;
+    next.isDeferred = canOvertake && (findUnsettled(payer.credits)?.order ?? Infinity) < next.order!;
     if (next.isDeferred) this.#holdForCredits(next);
-    return next.isDeferred;
+    if (next.isDeferred || !canOvertake || !payer.hasUnknownCredit) return next.isDeferred;
+    payer.blocker = first;
+    return this.#holdIfBlocked(next);
+  }
+
+  /** Reads the balance of each payer with over maxCount debits that can be deferred, maxCount at a time. */
+  async findFundedPayers(maxCount: number, readBalance: (address: string) => Promise<bigint>): Promise<void> {
+    const payers = [...this.#accounts].filter(([, { credits, debits }]) => credits.length > 0 && debits.length > maxCount && debits.some(({ signed }) => signed.ranged)).values();
+    await Promise.all(Array.from({ length: maxCount }, async () => {
+      for (const [address, payer] of payers) payer.defersNothing = payer.debits.reduce((sum, { signed }) => sum + signed.amount, 0n) <= (await readBalance(address).catch(() => 0n));
+    }));
   }
 
   #holdForCredits(debit: T): void {

@@ -114,7 +114,7 @@ export class Client {
    * An unfunded payment is refused only once the entries that pay its payer have their results; of two that wait for each other, the first is.
    */
   submitBatch(entries: readonly BatchEntry[], options: BatchOptions = {}): Promise<PromiseSettledResult<Result>[]> {
-    return submitBatch(this.#context, entries, options);
+    return submitBatch(this.#context, entries, options, async (address) => (await this.getAccount(address, options.timeoutMillis)).balance);
   }
 
   /**

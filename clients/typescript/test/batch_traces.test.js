@@ -30,7 +30,7 @@ function createLedger(outcomes, external, invalidId) {
   for (const signed of external) setTimeout(() => applyPayment(signed, false), 2000);
   return async (url, { body } = {}) => {
     const { pathname } = new URL(url);
-    if (!body) return Response.json({ network_id: network.id });
+    if (!body) return Response.json({ network_id: network.id, balance: "1000", next_sequence: "0" });
     await sleep(20);
     if (body.includes(MALFORMED_REFERENCE)) return Response.json({ code: "malformed_payment" }, { status: 400 });
     const isVoid = pathname === "/v1/voids";
@@ -95,4 +95,26 @@ test("KB2014: an invalid credit keeps no payment of its payee unknown", async (c
   const client = new Client({ network, gateways: ["http://gateway.invalid"], trustGateways: true });
   const results = await client.submitBatch(sales.map((fields, index) => ({ sale: fields, signed: signed[index] })));
   assert.deepEqual(results.map(({ reason }) => `${reason.name} ${reason.code}`), ["OutcomeUnknownError invalid_signature", "DeclinedError insufficient_funds"]);
+});
+
+async function signRangedEntry(payerIndex, payeeIndex, amount, nonce) {
+  const fields = { ...sale, payee: (await Key.deriveTestWallet(payeeIndex)).address, amount };
+  return { sale: fields, signed: await (await Key.deriveTestWallet(payerIndex)).signPayment(network.id, { ...fields, lastEpoch: 99, expiresAt: 4e9 + nonce }) };
+}
+
+test("KB2016: ranged payments that need no credit share their requests", async (context) => {
+  const entries = await Promise.all(Array.from({ length: 128 }, (_, index) => signRangedEntry(1 + (index % 2), 2 - (index % 2), 1n, index)));
+  const { mock } = context.mock.method(globalThis, "fetch", createLedger(new Map(), []));
+  const results = await new Client({ network, gateways: ["http://gateway.invalid"], trustGateways: true }).submitBatch(entries);
+  assert.ok(results.every(({ value }) => value?.status === "final"));
+  assert.ok(mock.callCount() < 20, `${mock.callCount()} requests`);
+});
+
+test("KB2017: a ranged payment overtakes none behind an unknown credit", async (context) => {
+  const [fields, outcomes] = [{ ...sale, payee: (await Key.deriveTestWallet(2)).address, amount: 500n }, new Map()];
+  const credit = { sale: fields, signed: await payer.signPayment(network.id, { ...fields, sequence: 1n, expiresAt: 4e9 }) };
+  context.mock.method(globalThis, "fetch", createLedger(outcomes, []));
+  const client = new Client({ network, gateways: ["http://gateway.invalid"], trustGateways: true });
+  await client.submitBatch([credit, await signRangedEntry(2, 3, 1400n, 0), await signRangedEntry(2, 3, 1000n, 1)], { timeoutMillis: 1000 });
+  assert.equal(outcomes.size, 0);
 });

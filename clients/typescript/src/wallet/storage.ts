@@ -3,7 +3,8 @@ import { formatPayment, parsePayment } from "../payment.js";
 import type { Write } from "./events.js";
 import { type Content, INITIAL_COUNTERS, type PaymentRecord, getRecordKey, isUnresolved } from "./record.js";
 
-const FORMAT_VERSION = 1;
+/** Version 1 lacks the state "lost". */
+const FORMAT_VERSION = 2;
 
 /** The durable log of one key on one device. It holds no secret, and only one wallet may use it at a time. */
 export interface WalletStorage {
@@ -15,8 +16,8 @@ export interface WalletStorage {
   close(): void | Promise<void>;
 }
 
-export function formatHeader(networkId: string, address: string): string {
-  return JSON.stringify({ format: "voltra-wallet", version: FORMAT_VERSION, networkId, address });
+export function formatHeader(networkId: string, address: string, version = FORMAT_VERSION): string {
+  return JSON.stringify({ format: "voltra-wallet", version, networkId, address });
 }
 
 export function formatWrite({ counters, record }: Write): string {

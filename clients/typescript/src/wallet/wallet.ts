@@ -60,6 +60,7 @@ export class Wallet {
     try {
       const [header, lines] = [formatHeader(context.network.id, key.address), [...(await storage.readLines())]];
       if (lines.length === 0) await storage.appendLines([(lines[0] = header)]);
+      if (lines[0] === formatHeader(context.network.id, key.address, 1)) await storage.replaceLines(lines.fill(header, 0, 1));
       const config = { networkId: context.network.id, key, retentionMillis: Math.max(retentionMillis || 0, MIN_RETENTION_MILLIS), keepsSigned: keepSigned === true, trustsGateways: context.trustGateways };
       return new Wallet(context, new WalletHost(new Machine(config, parseLines(lines, header)), storage, new WalletRequests(context, key), lines.length, options.onSettle), options);
     } catch (error) {

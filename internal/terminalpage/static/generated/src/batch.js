@@ -11,7 +11,7 @@ const MAX_CONCURRENT_GROUPS = 32;
 const MAX_RESUME_DELAY_MILLIS = 500;
 const GAP_CODE = "earlier_payment_pending";
 const SEVERITIES = ["verified", "pending", "unavailable", "failed"];
-export async function submitBatch(context, entries, options) {
+export async function submitBatch(context, entries, options, readBalance) {
     checkTimeout(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS);
     const listed = [];
     for (const { signed, sale, start } of entries) {
@@ -25,7 +25,9 @@ export async function submitBatch(context, entries, options) {
             listed.push({ reason });
         }
     }
-    await new BatchCall(context, listed.filter((member) => "signed" in member), options).dispatchGroups();
+    const call = new BatchCall(context, listed.filter((member) => "signed" in member), options);
+    await call.schedule.findFundedPayers(MAX_CONCURRENT_GROUPS, readBalance);
+    await call.dispatchGroups();
     return Promise.allSettled(listed.map((member) => ("signed" in member ? member.result : Promise.reject(member.reason))));
 }
 class BatchCall {
@@ -74,7 +76,7 @@ class BatchCall {
         const result = member.submission.awaitResult();
         void result.then(() => undefined, (error) => (error instanceof OutcomeUnknownError ? error : undefined)).then((unknown) => {
             this.#aloneCount--;
-            this.settleMember(member, result, unknown !== undefined && !member.submission.hasInvalidSignature, unknown?.code === GAP_CODE);
+            this.settleMember(member, result, unknown !== undefined && !member.submission.hasInvalidSignature, unknown !== undefined && (unknown.code === GAP_CODE || member.submission.omitsVoid));
             if (this.#aloneQueue.length > 0)
                 this.submitAlone(this.#aloneQueue.shift());
         });

@@ -48,11 +48,23 @@ export class BatchSchedule {
             this.#holdForCredits(left);
     }
     #deferPayment(next) {
-        const { credits, debits, defersNothing } = this.#getPayer(next);
-        next.isDeferred = next.signed.ranged !== undefined && !defersNothing && (findUnsettled(credits)?.order ?? Infinity) < next.order && findUnsettled(debits) !== next;
+        const payer = this.#getPayer(next);
+        const first = findUnsettled(payer.debits);
+        const canOvertake = next.signed.ranged !== undefined && !payer.defersNothing && first !== next;
+        next.isDeferred = canOvertake && (findUnsettled(payer.credits)?.order ?? Infinity) < next.order;
         if (next.isDeferred)
             this.#holdForCredits(next);
-        return next.isDeferred;
+        if (next.isDeferred || !canOvertake || !payer.hasUnknownCredit)
+            return next.isDeferred;
+        payer.blocker = first;
+        return this.#holdIfBlocked(next);
+    }
+    async findFundedPayers(maxCount, readBalance) {
+        const payers = [...this.#accounts].filter(([, { credits, debits }]) => credits.length > 0 && debits.length > maxCount && debits.some(({ signed }) => signed.ranged)).values();
+        await Promise.all(Array.from({ length: maxCount }, async () => {
+            for (const [address, payer] of payers)
+                payer.defersNothing = payer.debits.reduce((sum, { signed }) => sum + signed.amount, 0n) <= (await readBalance(address).catch(() => 0n));
+        }));
     }
     #holdForCredits(debit) {
         const payer = this.#getPayer(debit);

@@ -66,7 +66,7 @@ export class Client {
         return runCertifiedCall(this.#context, { timeoutMillis, signal }, (call) => captureFares(call, depot, fares));
     }
     submitBatch(entries, options = {}) {
-        return submitBatch(this.#context, entries, options);
+        return submitBatch(this.#context, entries, options, async (address) => (await this.getAccount(address, options.timeoutMillis)).balance);
     }
     async cancelPayment(signed, authority, options = {}) {
         if ("sale" in options)

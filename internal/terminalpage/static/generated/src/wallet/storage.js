@@ -1,8 +1,8 @@
 import { formatPayment, parsePayment } from "../payment.js";
 import { INITIAL_COUNTERS, getRecordKey, isUnresolved } from "./record.js";
-const FORMAT_VERSION = 1;
-export function formatHeader(networkId, address) {
-    return JSON.stringify({ format: "voltra-wallet", version: FORMAT_VERSION, networkId, address });
+const FORMAT_VERSION = 2;
+export function formatHeader(networkId, address, version = FORMAT_VERSION) {
+    return JSON.stringify({ format: "voltra-wallet", version, networkId, address });
 }
 export function formatWrite({ counters, record }) {
     return JSON.stringify({ counters, record: record && { ...record, signed: JSON.parse(formatPayment(record.signed)) } });
