@@ -28,7 +28,7 @@
 //     statuses. Retries and the checkpoint settle the entries of those batches.
 //
 // A lane whose unsettled entries are far more or far older than those of the others (package fastpath) ranks behind every marked one.
-// It is skipped as a sequencer, and the retries of its entries need no budget. A missing entry does not mark a lane without credits.
+// The retries of its entries need no budget, unless they would change a sequencer. A missing entry does not mark a lane without credits.
 // While over a third of the lanes are nearly without credits, a first retry takes one lane, and a forward is repeated only once.
 //
 // In a large network, the payments in a lane that pauses or falls behind are retried before their timeout (early_retry.go).
