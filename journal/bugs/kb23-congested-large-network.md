@@ -149,6 +149,7 @@ In the tester's setup the kernel's groups give the slow hosts less of their core
 |---|---|
 | End the stall of a large network while confidences still rise | 53% late instead of 7%, because those rounds are slower than the checkpoints |
 | No unlimited credits for a prompt lane while members state saturation. The results above include it | Undone: a model tester found that one liar of five then throttled a burst, and starved a busy payer. Without it, seven seeds with a silent fifth are unchanged, and seven with liars have 0.5 to 12% late |
+| Skip a lagging lane as a sequencer. The results above include it | Undone, because the lane of a busy payer lags after any stall ([KB1904](kb1904-busy-payer-after-a-pause.md)) |
 | No low priority while the lanes are full | No difference beyond that between seeds |
 | The SDK's pacing of status 503 in the simulator's tills | 2.2% late instead of 6.8% with 130 validators. It would change the workload of fault tests |
 

@@ -49,6 +49,13 @@ func requireRecovery(t *testing.T, faulty scenario.FaultyMode, seed uint64, faul
 	config := getSlowHostsConfig(seed, start+window)
 	config.Faulty, config.Faults = faulty, []Fault{{Kind: FaultPartition, Offset: faultStart, Duration: faultDuration, Targets: "30%"}}
 	result := runSafely(t, config)
+	requireLatencyFrom(t, result, start)
+	return result
+}
+
+// requireLatencyFrom requires the promised p99 of the payments from the offset start on.
+func requireLatencyFrom(t *testing.T, result *Result, start time.Duration) {
+	t.Helper()
 	paymentCount, lateCount := 0, 0
 	for _, record := range result.History.Payments {
 		if record.Offset < start {
@@ -59,7 +66,6 @@ func requireRecovery(t *testing.T, faulty scenario.FaultyMode, seed uint64, faul
 		}
 	}
 	require.Less(t, lateCount, paymentCount/100, latencyFailure)
-	return result
 }
 
 // promisedRecoveryTime is the time after a fault from which the latency promise applies again.

@@ -1,0 +1,10 @@
+# KB670: rejections are late on a busy machine
+
+**Found by** models, in the [scenarios of saturation](../connection-turns.md#turns-of-a-rejecting-reader). **Open.**
+
+**Cause** of one part. A connection rejects submissions after 400 ms of backlog, and a single long step counts as 100 ms, so that a pause is no overload. If other programs take the cores when a surge starts, the first 429 can therefore come after over a second.
+
+**Attempt, not kept.** The whole pause counted once the backlog had lasted for a further 100 ms. All tests of `httplimit` passed, and so did the expected failure. But a pause without a surge then caused more rejections, and longer waits.
+Five processes at 12,000 payments/s were stopped for 0.8 s, in alternating runs on 7 cores. The p99 was 5.6 and 6.9 s with the attempt, and 2.4 and 1.8 s without it. The scenarios themselves need 10 cores, and were not run.
+
+**Expected failure.** `TestSurgeOnABusyMachineIsRejectedWithinASecond`.
