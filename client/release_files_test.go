@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/payment"
 )
 
@@ -120,7 +122,27 @@ func TestReleasedReaderLogAndJournalKeepTheirFares(t *testing.T) {
 		require.Len(t, captures, 1)
 		require.Equal(t, CaptureUnknown, captures[0].Status, "no register confirms the journal")
 		require.Contains(t, captures[0].Detail, "final capture 393a7366194118aa67a568d410b46e7749b4c65bd9704b8513d7a16d64c27c48")
+
+		captures = requireValue(f.newProvingClient(t, &fares[0]).CaptureFares(t.Context(), DepotConfig{Key: f.shopKey, JournalPath: f.getPath("depot.journal")}, fares[:1]))
+		require.Len(t, captures, 1)
+		require.Equal(t, CaptureEarlier, captures[0].Status, captures[0].Detail)
+		require.Equal(t, "393a7366194118aa67a568d410b46e7749b4c65bd9704b8513d7a16d64c27c48", captures[0].PaymentID.String())
 	})
+}
+
+// newProvingClient has a gateway that proves the register after the capture of fare, and accepts no payment.
+// The keys of those validators are not stored, so the client starts with that checkpoint as verified.
+func (f *releaseFiles) newProvingClient(t *testing.T, fare *Fare) *Client {
+	voucher := &fare.Voucher.Voucher
+	accounts := requireValue(ledger.NewGenesisAccounts([]payment.Address{voucher.ComputeAddress(), voucher.Operator}, []uint64{2000, 1}))
+	state := ledger.NewState(requireValue(genesis.Load(f.getPath("genesis.json"))), accounts)
+	signed := f.shopKey.SignCapture(f.GetID(), voucher, fare.Amount, fakeEpoch)
+	state.Commit(state.Prepare(ledger.Input{TimeMillis: uint64(time.Now().UnixMilli()), Eligible: []*lane.Payment{new(lane.NewPayment(f.GetID(), &signed))}}))
+	snapshot := &fakeSnapshot{state: state, header: *state.GetHeader()}
+	snapshot.header.Number = f.getFirstHeaderNumber()
+	c := f.newClient(t, routeRequests("/proof", snapshot.serveProofs(0), serveBadGateway))
+	c.certified.getRoot(snapshot.header.ComputeRoot()).isVerified.Store(true)
+	return c
 }
 
 // On another devnet, 2,050 payments without a reference have moved sales 1 and 2 to the index. Sale 3 follows them.

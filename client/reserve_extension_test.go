@@ -10,28 +10,40 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
+// repeatForgottenExtension requires that a file gets its own lock if that has applied, and never the lock of another file.
+func repeatForgottenExtension(t *testing.T, hasRegister, isCaptured, isApplied bool) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		deadline := time.Now().Add(testTerm)
+		if hasRegister {
+			f.requireReserve("old", 2100, 5*time.Minute)
+			f.captureFares("journal", []Fare{f.takeFare("old", 100)}) // It creates the register, whose absence has no proof.
+		} else {
+			f.requireReserve("old", 2000, 5*time.Minute)
+		}
+		fare := f.takeFare("old", 300)
+		_, err := f.openReserve("old", 1700, deadline, f.losePayments(payment.KindLock, isApplied))
+		require.Error(t, err)
+		if isCaptured {
+			require.Equal(t, "captured 300", f.captureFares("journal", []Fare{fare}))
+		}
+		if f.exceedRetention(); isApplied {
+			status, err := f.openReserve("old", 1700, deadline)
+			require.NoError(t, err)
+			require.Equal(t, deadline.Unix(), status.Deadline.Unix())
+			return
+		}
+		requireValue(f.openReserve("new", 1700, deadline))
+		_, err = f.openReserve("old", 1700, deadline)
+		require.ErrorIs(t, err, ErrReserveLocked, "hasRegister is %t, and isCaptured is %t", hasRegister, isCaptured)
+	})
+}
+
 // KB2004. Neither an uncaptured voucher nor a captured one may explain a payment of the other file.
 func TestVouchersExplainOnlyTheirCapturesAfterAForgottenExtension(t *testing.T) {
-	for _, isCaptured := range []bool{false, true} {
-		for _, isApplied := range []bool{false, true} {
-			runWithReserve(t, func(t *testing.T, f *reserveFixture) {
-				deadline := time.Now().Add(testTerm)
-				f.requireReserve("old", 2100, 5*time.Minute)
-				f.captureFares("journal", []Fare{f.takeFare("old", 100)}) // It creates the register, whose absence has no proof.
-				fare := f.takeFare("old", 300)
-				_, err := f.openReserve("old", 1700, deadline, f.losePayments(payment.KindLock, isApplied))
-				require.Error(t, err)
-				if isCaptured {
-					require.Equal(t, "captured 300", f.captureFares("journal", []Fare{fare}))
-				}
-				if f.exceedRetention(); isApplied {
-					require.Equal(t, deadline.Unix(), requireValue(f.openReserve("old", 1700, deadline)).Deadline.Unix())
-					return
-				}
-				requireValue(f.openReserve("new", 1700, deadline))
-				_, err = f.openReserve("old", 1700, deadline)
-				require.ErrorIs(t, err, ErrReserveLocked, "isCaptured is %t", isCaptured)
-			})
+	for _, hasRegister := range []bool{false, true} {
+		for _, isCaptured := range []bool{false, true} {
+			repeatForgottenExtension(t, hasRegister, isCaptured, false)
+			repeatForgottenExtension(t, hasRegister, isCaptured, true)
 		}
 	}
 }

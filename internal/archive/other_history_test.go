@@ -65,7 +65,7 @@ func TestArchiveAheadOfItsValidatorContinues(t *testing.T) {
 	archive = openArchive(t, chain, files, "/archive")
 	for number := range uint64(10) {
 		archive.archiveThrough(t, number)
-		if _, _, isCompared := archive.GetCertifiedHeader(6); isCompared || number > 6 {
+		if number > 6 { // The validator has certified snapshot 6.
 			archive.requireStatement(t, chain.State.GetKey(0), newRange(1, 6))
 		} else {
 			_, err := archive.Archive.ListPayments(Query{Address: chain.State.GetKey(0), Period: newRange(1, 6)})

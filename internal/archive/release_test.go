@@ -30,6 +30,32 @@ func extractFiles(t *testing.T, zipPath string) (directory string) {
 	return directory
 }
 
+// releasedSource is a validator that has certified the snapshots of an archive, and stores no later checkpoint.
+type releasedSource struct {
+	chainSource
+	archive *Archive
+}
+
+func (s *releasedSource) GetLatestCertifiedNumber() (uint64, bool) {
+	return s.archive.view.Load().spans[0].last - 1, true
+}
+
+func (s *releasedSource) GetCertifiedHeader(number uint64) (*ledger.Header, []byte, bool) {
+	manifest, descriptor, err := s.archive.readCertifiedManifest(number)
+	if err != nil {
+		return nil, nil, false
+	}
+	return manifest.GetHeader(), descriptor.NextCertificate, true
+}
+
+// followReleasedHistory requires that the comparison with its validator confirms the archive.
+func (a *testArchive) followReleasedHistory(t *testing.T) {
+	certifiedNumber := a.view.Load().spans[0].last - 1
+	require.False(t, a.confirmations.isConfirmed(certifiedNumber))
+	require.NoError(t, a.CatchUp(t.Context(), &releasedSource{chainSource{chain: a.chain}, a.Archive}))
+	require.True(t, a.confirmations.isConfirmed(certifiedNumber))
+}
+
 // The first release wrote the archive, from five checkpoints of 20 payments between the accounts of newVersion1Chain.
 func TestArchiveOfTheFirstReleaseIsMigratedInTheBackground(t *testing.T) {
 	directory := extractFiles(t, "testdata/archive-version-1.zip")
@@ -41,7 +67,7 @@ func TestArchiveOfTheFirstReleaseIsMigratedInTheBackground(t *testing.T) {
 	require.Positive(t, archive.countRows(t, legacyTablePayments))
 	go func() { _ = archive.Repair(t.Context(), peerFunc((&chainSource{}).ReadCheckpoint)) }() // An error fails the queries below.
 	archive.archiveThrough(t, 0)
-	archive.confirmHistory()
+	archive.followReleasedHistory(t)
 	require.Eventually(t, func() bool { return archive.countRows(t, legacyTablePayments) == 0 }, time.Minute, 10*time.Millisecond)
 	var debitCount uint64
 	for index := range chain.Accounts.CountAccounts() {
@@ -61,7 +87,7 @@ func TestReleasedArchiveServesStatementsAndRestoresADirectory(t *testing.T) {
 	chain, files := &storagetest.Chain{Genesis: network, Accounts: ledger.NewTestWalletAccounts(16)}, vfs.NewMem()
 	archive := openArchive(t, chain, vfs.Default, filepath.Join(directory, "archive"))
 	archive.archiveThrough(t, 0)
-	archive.confirmHistory()
+	archive.followReleasedHistory(t)
 	require.EqualValues(t, 9, archive.GetHealth().LastCheckpoint)
 	exportStatement := func() string {
 		var output strings.Builder
@@ -92,7 +118,7 @@ func TestArchiveOfVersion3ServesStatementsAndRestoresAcrossAChange(t *testing.T)
 	chain, files := &storagetest.Chain{Genesis: network, Membership: membership.NewHistory(network), Accounts: ledger.NewTestWalletAccounts(16)}, vfs.NewMem()
 	archive := openArchive(t, chain, vfs.Default, filepath.Join(directory, "archive"))
 	archive.archiveThrough(t, 0)
-	archive.confirmHistory()
+	archive.followReleasedHistory(t)
 	lastNumber := archive.GetHealth().LastCheckpoint
 	require.EqualValues(t, 37, lastNumber)
 	require.EqualValues(t, 1, chain.Membership.GetLatest().Number)

@@ -7,6 +7,6 @@ That capture later explained the lock of a second file, and both files signed.
 
 **Fix.** No capture counts toward a lock if the register of an uncaptured voucher had no proof, in both SDKs.
 
-**Cost.** A register exists only from its first capture on. So a file whose extension is forgotten, and whose first fare of a register is captured afterwards, signs nothing until the deadline.
+**Cost.** A register exists only from its first capture on. So a file whose extension is forgotten, and whose first fares of a register are captured afterwards, can sign nothing until the deadline. A lower balance still explains one capture.
 
-**Tests.** `TestOmittedRegisterExplainsNoLockOfAnotherFile`, and "KB2023" in `reserve_faults.test.js`. `TestVouchersExplainOnlyTheirCapturesAfterAForgottenExtension` now starts with a captured fare, because of that cost.
+**Tests.** `TestOmittedRegisterExplainsNoLockOfAnotherFile`, and "KB2023" in `reserve_faults.test.js`. `TestVouchersExplainOnlyTheirCapturesAfterAForgottenExtension` runs with and without an earlier capture in the register.
