@@ -76,15 +76,19 @@ func (w *Wallet) proveAccount(ctx context.Context, task *walletstate.Task) (prov
 	return proven
 }
 
-// refuteRestore returns the account in a checkpoint from expectedCheckpoint on, or else earlier.
+// refuteRestore returns the account in a checkpoint that reaches expectedCheckpoint or is far after earlier, or else earlier.
 // To a device with a slow clock, a replayed checkpoint is current, like that of a restored network.
 func (w *Wallet) refuteRestore(ctx context.Context, earlier Account, expectedCheckpoint uint64) Account {
 	ctx, cancel := context.WithTimeout(ctx, walletstate.QueryTimeout)
 	defer cancel()
 	for ; ctx.Err() == nil; sleepFor(ctx, pollInterval) {
-		if later, err := w.config.Client.GetCertifiedAccount(ctx, w.GetAddress(), expectedCheckpoint); err == nil && later.IsVerified {
+		later, err := w.config.Client.GetCertifiedAccount(ctx, w.GetAddress(), walletstate.ComputeRefutingCheckpoint(earlier.Checkpoint.Number, expectedCheckpoint))
+		if err != nil || !later.IsVerified {
+			continue
+		} else if !later.hasCurrentCheckpoint || later.Checkpoint.Number >= expectedCheckpoint {
 			return later
 		}
+		earlier = later // It can be another replay.
 	}
 	earlier.hasCurrentCheckpoint = !errors.Is(ctx.Err(), context.Canceled)
 	return earlier

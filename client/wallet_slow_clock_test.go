@@ -1,7 +1,9 @@
 package client
 
 import (
+	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -14,7 +16,8 @@ import (
 
 // replayProofToSlowClock lets the first gateway claim a gap, and replay an account that lacks a payment. The chain passes 40 epochs
 // while the device's clock stands still, so that checkpoint is current by the clock. It also requires that the payment is not made again.
-func replayProofToSlowClock(t *testing.T, hasHonestGateway bool) (assumesRestore bool) {
+// A gateway has added epochExcess to the epoch of that payment.
+func replayProofToSlowClock(t *testing.T, hasHonestGateway bool, epochExcess uint64) (assumesRestore bool) {
 	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
 		createRequest := func(reference byte) payment.Request {
 			return payment.Request{
@@ -29,8 +32,17 @@ func replayProofToSlowClock(t *testing.T, hasHonestGateway bool) (assumesRestore
 		f.startTime = f.startTime.Add(-40 * fakeEpochDuration)
 		wallet.endTask(wallet.proveAccount(t.Context(), &walletstate.Task{}))
 		paid := createRequest(2)
+		wallet = f.reopenWallet(t, wallet, routeRequests("/v1/payments", func(writer http.ResponseWriter, request *http.Request) {
+			recorder, response := httptest.NewRecorder(), payment.Response{}
+			f.serveGateway(recorder, request)
+			requireValue(0, json.Unmarshal(recorder.Body.Bytes(), &response))
+			response.Epoch += epochExcess
+			writeJSON(writer, recorder.Code, response)
+		}, f.serveGateway))
 		requirePaid(t, wallet, paid, false)
-		wallet.endTask(wallet.proveAccount(t.Context(), &walletstate.Task{}))
+		if epochExcess == 0 { // This proof would lower a raised epoch.
+			wallet.endTask(wallet.proveAccount(t.Context(), &walletstate.Task{}))
+		}
 
 		gateways := []http.HandlerFunc{routeRequests("/v1/payments", func(writer http.ResponseWriter, request *http.Request) {
 			writeJSON(writer, http.StatusAccepted, payment.Response{PaymentID: new(peekPayment(request)).ComputeID(f.GetID()), IsBehindGap: true})
@@ -54,12 +66,17 @@ func replayProofToSlowClock(t *testing.T, hasHonestGateway bool) (assumesRestore
 
 // KB2080
 func TestReplayedProofFakesNoRestore(t *testing.T) {
-	require.False(t, replayProofToSlowClock(t, true))
+	require.False(t, replayProofToSlowClock(t, true, 0))
+}
+
+// KB2143
+func TestReplayedProofAfterARaisedEpochFakesNoRestore(t *testing.T) {
+	require.False(t, replayProofToSlowClock(t, true, 1000))
 }
 
 func TestReplayedProofOfTheOnlyGatewayFakesNoRestore(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB2080", "the wallet assumes a restore") {
 		return
 	}
-	require.False(t, replayProofToSlowClock(t, false), "the wallet assumes a restore")
+	require.False(t, replayProofToSlowClock(t, false, 0), "the wallet assumes a restore")
 }

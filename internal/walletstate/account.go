@@ -51,6 +51,12 @@ func (m *Machine) startProofTask(task Task) {
 	}
 }
 
+// ComputeRefutingCheckpoint returns the lowest checkpoint that reaches expectedCheckpoint, or shows that a proof of currentCheckpoint is a replay.
+// A gateway can have raised expectedCheckpoint beyond the chain, by the epoch of an outcome.
+func ComputeRefutingCheckpoint(currentCheckpoint, expectedCheckpoint uint64) uint64 {
+	return min(expectedCheckpoint, currentCheckpoint+maxEpochLag)
+}
+
 // proveClosed asks for the evidence that isClosed needs.
 func (m *Machine) proveClosed(open *entry, timeout time.Duration) {
 	switch {

@@ -1,5 +1,5 @@
 // Runs the wallet's tasks on the network. client/wallet_tasks.go, wallet_account.go and observation.go do the same.
-import { queryCertifiedAccount } from "../account.js";
+import { type Account, queryCertifiedAccount } from "../account.js";
 import { decodeAddress } from "../address.js";
 import { CheckpointReader, POLL_INTERVAL_MILLIS } from "../checkpoint.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError } from "../errors.js";
@@ -14,7 +14,7 @@ import { formatAuthorizedVoid } from "../void.js";
 import { findProvenPayment } from "../wait_request.js";
 import { type AccountProof, type AccountRead, type AmountSearch, NO_READ, type PaymentTask, type PaymentTaskEnded, type ProofTask } from "./events.js";
 import { getRecordRequest } from "./record.js";
-import { QUERY_TIMEOUT_MILLIS } from "./state.js";
+import { MAX_EPOCH_LAG, QUERY_TIMEOUT_MILLIS } from "./state.js";
 
 /** The time after which every gateway reflects a final payment. */
 const MAX_ACCOUNT_AGE_MILLIS = 1000;
@@ -126,7 +126,7 @@ export class WalletRequests {
       let account = await this.#queryAccount(nextCheckpoint, timeoutMillis, signal);
       if (!account) continue;
       if (account.hasCurrentCheckpoint && account.checkpoint!.number < expectedCheckpoint) { // To a slow clock, a replayed checkpoint looks like that of a restored network.
-        [account, expectedCheckpoint] = [(await this.#awaitAccount(expectedCheckpoint, signal)) ?? account, 0];
+        [account, expectedCheckpoint] = [await this.#refuteRestore(account, expectedCheckpoint, signal), 0];
       }
       const { number, cutoffMillis } = account.checkpoint!;
       proven = { nextSequence: Number(account.nextSequence), checkpoint: number, isCurrent: account.hasCurrentCheckpoint === true, timeMillis: cutoffMillis, hasLaterPayments: Boolean(account.pendingCheckpoint) };
@@ -141,14 +141,18 @@ export class WalletRequests {
     return queryCertifiedAccount(this.createReader(timeoutMillis, signal), this.key.address, minCheckpoint).then((account) => (account.isVerified ? account : undefined), () => undefined);
   }
 
-  /** Repeats #queryAccount for QUERY_TIMEOUT_MILLIS. */
-  #awaitAccount(minCheckpoint: number, outerSignal: AbortSignal) {
+  /**
+   * Returns the account in a checkpoint that reaches expectedCheckpoint or is far after earlier, or else earlier.
+   * A gateway can have raised expectedCheckpoint beyond the chain, by the epoch of an outcome.
+   */
+  #refuteRestore(earlier: Account, expectedCheckpoint: number, outerSignal: AbortSignal): Promise<Account> {
     return runWithTimeout(QUERY_TIMEOUT_MILLIS, outerSignal, async (signal) => {
       for (; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
-        const account = await this.#queryAccount(minCheckpoint, QUERY_TIMEOUT_MILLIS, signal);
-        if (account) return account;
+        const later = await this.#queryAccount(Math.min(expectedCheckpoint, earlier.checkpoint!.number + MAX_EPOCH_LAG), QUERY_TIMEOUT_MILLIS, signal);
+        if (later && (!later.hasCurrentCheckpoint || later.checkpoint!.number >= expectedCheckpoint)) return later;
+        earlier = later ?? earlier; // It can be another replay.
       }
-      return undefined;
+      return earlier;
     });
   }
 

@@ -12,7 +12,7 @@ import { formatAuthorizedVoid } from "../void.js";
 import { findProvenPayment } from "../wait_request.js";
 import { NO_READ } from "./events.js";
 import { getRecordRequest } from "./record.js";
-import { QUERY_TIMEOUT_MILLIS } from "./state.js";
+import { MAX_EPOCH_LAG, QUERY_TIMEOUT_MILLIS } from "./state.js";
 const MAX_ACCOUNT_AGE_MILLIS = 1000;
 const ARCHIVE_TIMEOUT_MILLIS = 1500;
 const MAX_QUERY_GATEWAY_COUNT = 16;
@@ -110,7 +110,7 @@ export class WalletRequests {
             if (!account)
                 continue;
             if (account.hasCurrentCheckpoint && account.checkpoint.number < expectedCheckpoint) {
-                [account, expectedCheckpoint] = [(await this.#awaitAccount(expectedCheckpoint, signal)) ?? account, 0];
+                [account, expectedCheckpoint] = [await this.#refuteRestore(account, expectedCheckpoint, signal), 0];
             }
             const { number, cutoffMillis } = account.checkpoint;
             proven = { nextSequence: Number(account.nextSequence), checkpoint: number, isCurrent: account.hasCurrentCheckpoint === true, timeMillis: cutoffMillis, hasLaterPayments: Boolean(account.pendingCheckpoint) };
@@ -123,14 +123,15 @@ export class WalletRequests {
     #queryAccount(minCheckpoint, timeoutMillis, signal) {
         return queryCertifiedAccount(this.createReader(timeoutMillis, signal), this.key.address, minCheckpoint).then((account) => (account.isVerified ? account : undefined), () => undefined);
     }
-    #awaitAccount(minCheckpoint, outerSignal) {
+    #refuteRestore(earlier, expectedCheckpoint, outerSignal) {
         return runWithTimeout(QUERY_TIMEOUT_MILLIS, outerSignal, async (signal) => {
             for (; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
-                const account = await this.#queryAccount(minCheckpoint, QUERY_TIMEOUT_MILLIS, signal);
-                if (account)
-                    return account;
+                const later = await this.#queryAccount(Math.min(expectedCheckpoint, earlier.checkpoint.number + MAX_EPOCH_LAG), QUERY_TIMEOUT_MILLIS, signal);
+                if (later && (!later.hasCurrentCheckpoint || later.checkpoint.number >= expectedCheckpoint))
+                    return later;
+                earlier = later ?? earlier;
             }
-            return undefined;
+            return earlier;
         });
     }
     async runPaymentTask(task, signal, onGap) {
