@@ -11,7 +11,7 @@ A model that had not written these changes restored each original assertion, or 
 | `TestGatewayReplacesFaultyAggregators` | Fails: a forger whose answer always follows an honest one is never verified, and was still asked for the sixth batch. It delayed none | Restored without its exception. The test drops the honest answers of one round, so that the forger matters once |
 | `TestClassesYieldToOtherTrafficInTheOrderOfPriority` | Passes at 10 s. By 20 s, the rates rise in a standing queue that counts as noise, as documented | Restored. A second case has 250 ms more, and lasts 30 s |
 | `TestServerDividesItsRateEquallyAmongThePeers` | The rates of 4 and 8 MiB/s are gone, and the documented one is 12 MiB/s | It took that from the product's constant, and now has the literal. The tolerance is the original one |
-| `TestLyingModes` | Fails with interim steps: in 12 of 32 runs no terminal sees `contested`, because the outcome comes first | The default timing is checked again: the median of `contested` or the outcome must meet the bound of fixed rounds. It is 192 to 258 ms, against 296 ms or more |
+| `TestLyingModes` | Fails with interim steps: in 13 of 32 runs no terminal sees `contested`, because the outcome comes first | The default timing is checked again: the median of `contested` or the outcome must meet the bound of fixed rounds. It is 192 to 258 ms, against 296 ms or more |
 | Two tests with three fifths of the clocks ahead | Fails with 5 and 150 validators. The promises cover only a minority of the clocks | This is KB255, so `TestThreeFifthsOfTheClocksMoveNoCheckpointTime` is its expected failure. A new test requires right dates with 74 of 150 clocks ahead. `TestReplacedReportHasTheNetworkClock` keeps the replaced report |
 
 ## Replaced tests
@@ -35,6 +35,23 @@ Each was run without its mark. The simulator's figures are from single seeded ru
 | KB900 | `TestCheckoutsGetBatchCertificatesWhileRoundsStall` | 34 attestation messages per validator and second with 30% cut off, against none |
 | KB901 | `torsion.test.js` | 20 times the processor time of honest votes |
 | KB902 | `TestFaultyGatewaysOrderNoMoreAnswersThanThePeakLoad` | 200 faulty gateways of 1,000 get 2,692 answers a second, where the peak load needs 1,200 |
+| KB920 | `TestDoubleSpendsKeepTheLatencyOnSaturatedHostsAmongLiars` | The slowest double spend takes 3.1 s, or has no outcome in 8 s with slower hosts |
 | KB1061 | `TestBatchCertificatesContinueAfterAChangeOfKeys` | The first epoch after the boundary has no batch certificate |
 | KB1442 | `TestAdmissionKeepsTheLatencyOnBusyLinks` | With 10 validators, a p99 of 2.8 s, against 0.85 s without the admission |
 | KB1445 | `TestPrivateBatchFailsNoReadOfAnotherAccount` | Reads of an unrelated account fail |
+
+## KB920 needs no flood
+
+[Its first runs](round-critical-path.md#results) suggested a flooding batcher as the trigger. Two were repeated, with the seeds' present batchers:
+
+```sh
+voltra-lab simulate --reduced --checkout --faulty mixed --double-spend-percent 1 --seed 6 --warm-up 5s --seconds 3 --wallets 300000 --convergence-timeout 2s
+```
+
+| Seed | Faulty batchers | Slowest of about 57 double spends | Other payments, p50 / p99 / maximum | Checkpoint interval |
+|---|---|---|---|---|
+| 3 | A flooder and a censor | 1.9 s | 1.4 / 2.3 / 7.1 s | 4.3 s |
+| 6 | None | 5.6 s | 1.4 / 2.7 / 8.9 s | 4.1 s |
+
+So the slow double spends probably belong to the tail of all payments at that load, which was not traced. Those p99 figures exceed the earlier 1.8 and 2.1 s, which had more wallets.
+On idle hosts, flooding batchers of 40 validators and mixed liars of 130 delayed no double spend beyond 1.3 s.

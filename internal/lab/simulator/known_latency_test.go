@@ -106,3 +106,16 @@ func TestCheckoutsGetBatchCertificatesWhileRoundsStall(t *testing.T) {
 	attestationRate := 2 * config.Rate * 28 / float64(config.ValidatorCount)
 	require.Less(t, runWithoutConvergence(t, config).TrafficByKind["attestations"].MessagesPerSecond, attestationRate/10, "attestations per validator and second")
 }
+
+// Some hosts of a large network are saturated at peak load, as these are.
+func TestDoubleSpendsKeepTheLatencyOnSaturatedHostsAmongLiars(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "KB920", "slowest double spend") {
+		return
+	}
+	config := getSlowHostsConfig(3, 6*time.Second)
+	config.Faulty, config.DoubleSpendPercent = scenario.FaultyMixed, 5
+	for _, config.Processor.CoreCount = range []float64{0.3, 0.25} {
+		require.LessOrEqual(t, runWithoutConvergence(t, config).ConflictLatency.Max, promisedP99, "slowest double spend")
+	}
+}
