@@ -18,3 +18,6 @@ The figures are from `BenchmarkTicks/aligned`, on 3 cores of a busy machine with
 
 **Tests.** `TestResumedSnapshotRepeatsNoKeystream` replaces `TestResumedSnapshotRepeatsNoNonce`, which required different packets for equal plaintexts. Only random numbers give those, and a snapshot can repeat them.
 `TestSIVCipherMatchesItsFormatAndRejectsEveryChange` and `TestPeerOfVersion9ExchangesDatagramsAndStreams` check the format.
+
+**On the whole payment path,** this cipher and the other fixes between c38f3cd9 and a899df2c left the p99 at 184 to 189 ms, against 185 to 187 ms. A validator used 1.03 to 1.08 cores instead of 0.97 to 1.07, and ended with 283 to 295 MiB instead of 255 to 261.
+That is from three alternating runs of 10 s: 5 validator processes on 32 cores, 100,000 wallets, 15,000 payments/s, no faults, the continental geography and 1,472-byte datagrams. The fixes were not measured one by one.
