@@ -22,7 +22,7 @@ var (
 )
 
 // ReserveFile is the owner's side of one reserve. The file records each voucher before it leaves the process, so that no number
-// is signed twice. Keep exactly one copy. On Linux, a copied or restored file signs no new voucher until an Open after the deadline;
+// is signed twice. Keep exactly one copy. On Linux, a copied or restored file signs no new voucher until ConfirmMove or an Open after the deadline;
 // elsewhere, or in a disk image, an older one cannot tell its age without a connection. Calls can be concurrent, also from several processes.
 type ReserveFile struct {
 	Path string
@@ -83,16 +83,38 @@ func (f ReserveFile) editOrCreateState(initial *reserveState, edit func(*reserve
 		}
 		isCopy := state.applySeal(seal)
 		if err := edit(state); err != nil && isCopy {
-			return nil, fmt.Errorf("%w: %s was copied or restored, so use its original, or open it again after the deadline", err, f.Path)
+			return nil, fmt.Errorf("%w: %s was copied or restored, so use its original, or open it again after the deadline; "+
+				"if it was only moved, and no other copy has signed or will sign, run 'voltra reserve confirm-move' or call ConfirmMove", err, f.Path)
 		} else if err != nil {
 			return nil, err
 		}
-		return func(seal statefile.Seal) ([]byte, error) {
-			state.Seal = seal
-			return statefile.EncodeObject(state)
-		}, nil
+		if state.isReadOnly { // edit has only found an earlier voucher.
+			return func(statefile.Seal) ([]byte, error) { return content, nil }, nil
+		}
+		return state.encodeWithSeal, nil
 	})
 	return state, err
+}
+
+func (s *reserveState) encodeWithSeal(seal statefile.Seal) ([]byte, error) {
+	s.Seal = seal
+	return statefile.EncodeObject(s)
+}
+
+// ConfirmMove lets a file sign again after a move to another file system or device. It needs no Key and no connection.
+// The caller states that the file has the latest content, and that no other copy will sign. Never call it for a backup:
+// that would sign a number twice, and the operator would deny the owner.
+func (f ReserveFile) ConfirmMove() error {
+	if _, err := os.Stat(f.Path); err != nil { // A wrong path must leave no lock file.
+		return err
+	}
+	return statefile.UpdateSealed(f.Path, 0o600, maxReserveFileBytes, func(content []byte, _ statefile.Seal) (statefile.Encoder, error) {
+		state, err := f.decodeState(content)
+		if err != nil {
+			return nil, err
+		}
+		return state.encodeWithSeal, nil
+	})
 }
 
 // GetStatus reads the file. It needs no Key and no connection.

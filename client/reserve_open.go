@@ -87,6 +87,9 @@ func (f ReserveFile) checkReserve(state *reserveState, network payment.NetworkID
 
 func (o *reserveOpening) editState(edit func(*reserveState)) error {
 	state, err := o.file.editOrCreateState(o.state, func(state *reserveState) error {
+		if state.isReadOnly {
+			return ErrReserveLocked
+		}
 		edit(state)
 		return o.file.checkReserve(state, o.state.Network, o.state.Reserve) // Another call can have created the file.
 	})

@@ -46,3 +46,34 @@ func TestCopiedReserveFileSignsNoNewVoucher(t *testing.T) {
 		})
 	}
 }
+
+// KB2181. The calls before the confirmation must keep the lock and the endorsement in the file.
+func TestMovedReserveFileSignsAfterAConfirmation(t *testing.T) {
+	if requireValue(statefile.ReadSeal(t.TempDir())) == "" {
+		t.Skip("the file system reports no birth time")
+	}
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.requireReserve("reserve", 2000, time.Hour)
+		original, moved, signedRequest := f.getFile("reserve"), f.getFile("moved"), newFareRequest(100)
+		first, _, err := original.SignVoucher(signedRequest)
+		require.NoError(t, err)
+		require.ErrorIs(t, moved.ConfirmMove(), os.ErrNotExist)
+		require.NoError(t, os.WriteFile(moved.Path, requireValue(os.ReadFile(original.Path)), 0o600))
+		require.NoError(t, os.Remove(original.Path))
+
+		_, _, err = moved.SignVoucher(signedRequest)
+		require.NoError(t, err)
+		_, err = f.openReserve("moved", 2000, time.Now().Add(time.Hour))
+		require.ErrorIs(t, err, ErrReserveLocked)
+		_, _, err = moved.SignVoucher(newFareRequest(200))
+		require.ErrorContains(t, err, "confirm-move")
+
+		require.NoError(t, ReserveFile{Path: moved.Path}.ConfirmMove())
+		second, status, err := moved.SignVoucher(newFareRequest(200))
+		require.NoError(t, err)
+		require.Equal(t, first.Voucher.Number+1, second.Voucher.Number)
+		require.EqualValues(t, 1700, status.Available)
+		f.requireReserve("moved", 2000, 2*time.Hour)
+		require.Equal(t, "captured 300", f.captureFares("journal", []Fare{f.takeFare("moved", 300)}))
+	})
+}

@@ -45,6 +45,8 @@ type reserveState struct {
 	// Vouchers holds all that have not expired by Checkpoint.
 	Vouchers  []voucherRecord  `json:"vouchers"`
 	Registers []registerRecord `json:"registers"`
+	// isReadOnly marks a copy before its stored deadline. It is not written, so that ReserveFile.ConfirmMove still finds its lock.
+	isReadOnly bool
 }
 
 type voucherRecord struct {
@@ -276,6 +278,7 @@ func (s *reserveState) stopSigning() {
 // applySeal stops the signing of a copy, because its original can have signed further vouchers.
 func (s *reserveState) applySeal(actual statefile.Seal) (isCopy bool) {
 	if isCopy = s.Seal != "" && s.Seal != actual; isCopy {
+		s.isReadOnly = int64(s.Deadline) > time.Now().Unix()
 		s.stopSigning()
 	}
 	return isCopy

@@ -19,7 +19,8 @@ func newReserveCommand() *cobra.Command {
 		Long: "A rider runs open, sign and release. The operator runs endorse, verify and capture.\n" +
 			"sign and verify need no connection. A voucher is not final; only its capture is.",
 	}
-	command.AddCommand(newReserveOpenCommand(), newReserveEndorseCommand(), newReserveSignCommand(), newReserveVerifyCommand(), newReserveCaptureCommand(), newReserveReleaseCommand())
+	command.AddCommand(newReserveOpenCommand(), newReserveEndorseCommand(), newReserveSignCommand(), newReserveVerifyCommand(), newReserveCaptureCommand(), newReserveReleaseCommand(),
+		newReserveConfirmMoveCommand())
 	return command
 }
 
@@ -165,6 +166,29 @@ func newReserveSignCommand() *cobra.Command {
 	command.Flags().StringVar(&reservePath, "reserve", "", "file from 'reserve open'")
 	command.Flags().StringVar(&endorsementText, "endorsement", "", "output of 'reserve endorse'; the reserve file keeps it for later vouchers")
 	return requireFlags(command, "key", "reserve")
+}
+
+func newReserveConfirmMoveCommand() *cobra.Command {
+	var file client.ReserveFile
+	command := &cobra.Command{
+		Use:   "confirm-move --reserve FILE",
+		Short: "Let a reserve file sign again after a move to another file system or device",
+		Long: "State that --reserve has the latest content, and that no other copy will sign. It needs no connection.\n" +
+			"Never run it for a backup: that would sign a voucher number twice, and the operator would deny the owner.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := file.ConfirmMove(); err != nil {
+				return err
+			}
+			status, err := file.GetStatus()
+			if err != nil {
+				return err
+			}
+			return cli.Print(command, status, fmt.Sprintf("reserve    %s\navailable  %s\ndeadline   %s", status.Address, payment.FormatAmount(status.Available), status.Deadline.Format(time.RFC3339)))
+		},
+	}
+	command.Flags().StringVar(&file.Path, "reserve", "", "file from 'reserve open', at its new path")
+	return requireFlags(command, "reserve")
 }
 
 func newReserveReleaseCommand() *cobra.Command {

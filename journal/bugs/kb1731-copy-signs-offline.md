@@ -7,7 +7,7 @@
 **Fix. Invariant: content signs a new voucher only in the file to which it was written.** Each write creates a new file, and stores its inode and birth time, like a validator's [seal](../../docs/reference/storage.md#copies-and-restores).
 So a backup that overwrites the original is detected too. A copy treats each lock as that of another file, and still repeats the vouchers that it holds.
 
-**Cost.** A file that has moved to another file system or device, or whose file system renumbers its inodes, signs nothing new until its deadline.
+**Cost.** A file that has moved to another file system or device, or whose file system renumbers its inodes, signs nothing new until its deadline, or until its owner confirms the move ([KB2181](kb2181-moved-reserve-file.md)). A backup that is wrongly confirmed signs like one without a seal.
 
 **What remains.** A disk image, a snapshot, and an earlier file that is renamed back keep the seal. Other systems, file systems without birth times, backups by an earlier release and the storage of the TypeScript SDK have none.
 No rule about the content can fix those. The copy has the same bytes and gets the same answers as the original had at the time of the copy. The original had to sign, so the copy does.
