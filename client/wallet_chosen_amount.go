@@ -12,14 +12,14 @@ import (
 )
 
 // searchRequest looks for a proven payment that the account has made with the reference of request.
-// For a chosen amount, only the lists of so many gateways that one is honest are an answer. Another search ends like an account read.
-func (w *Wallet) searchRequest(ctx context.Context, request payment.Request) walletstate.AmountSearchEnded {
+// With isStrict, only the lists of so many gateways that one is honest are an answer. Another search ends like an account read.
+func (w *Wallet) searchRequest(ctx context.Context, request payment.Request, isStrict bool) walletstate.AmountSearchEnded {
 	c, sale := w.config.Client, ExpectRequest(request)
 	ctx, cancel := context.WithTimeout(ctx, walletstate.QueryTimeout)
 	defer cancel()
 	query, requiredCount := saleQuery{asksForProof: true, hasOtherAmounts: true, limit: payment.MaxSalePayments}, c.countConfirmingGateways()
 	isKeyCommand := bytes.HasPrefix(request.Reference[:], []byte(keyReferencePrefix)) // No outage of gateways may delay the replacement of a key.
-	isStrict := request.MinAmount != 0 && !isKeyCommand && !c.config.TrustGateways
+	isStrict = isStrict && !isKeyCommand && !c.config.TrustGateways
 	hasSameExpiry := func(paid *payment.Payment) bool {
 		return paid.ExpiresAt == request.ExpiresAt && paid.LastEpoch == request.LastEpoch
 	}
@@ -60,7 +60,7 @@ func (w *Wallet) submitAfterSearch(ctx context.Context, task walletstate.Task) (
 	request := task.Signed.GetRequest()
 	request.MinAmount, task.ChecksAmount, task.GracePeriod = 1, false, 0
 	for ; ; sleepFor(ctx, pollInterval) {
-		if search := w.searchRequest(ctx, request); search.IsAnswered {
+		if search := w.searchRequest(ctx, request, false); search.IsAnswered {
 			if search.HasOtherExpiry || search.PaidAmount != 0 && search.PaidAmount != task.Signed.Amount {
 				task.Kind = walletstate.TaskCancel
 			}

@@ -121,3 +121,38 @@ func TestUsedFilePaysNoRequestWithAnotherExpiry(t *testing.T) {
 		f.requireDebit(t, 401)
 	})
 }
+
+// KB2180
+func TestOnlyFilePaysAChosenAmountWhileAGatewayIsDown(t *testing.T) {
+	for _, isSignedFirst := range []bool{false, true} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			wallet, request := f.openWallet(t, getWalletPath(t), f.serveHonestly, serveBadGateway), newTipRequest(400)
+			if isSignedFirst {
+				_, err := wallet.Sign(t.Context(), request)
+				require.NoError(t, err)
+			}
+			requirePaid(t, wallet, request, false)
+			f.requireDebit(t, 400)
+			request.Reference[0]++
+			requirePaid(t, wallet, request, false)
+			f.requireDebit(t, 800)
+		})
+	}
+}
+
+// A used file does not notice the other file, so one empty list is an answer to its search.
+func TestUsedFilePaysNoSecondAmountAfterAnOmittedPayment(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB9", "debit is 901") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		serveEmptyList := func(writer http.ResponseWriter, _ *http.Request) {
+			writeJSON(writer, http.StatusOK, payment.SaleResponse{})
+		}
+		wallet, request := f.openWallet(t, getWalletPath(t), routeRequests("/sales/", serveEmptyList, f.serveHonestly), serveBadGateway), newTipRequest(400)
+		requirePaid(t, wallet, newRangedRequest(1, 77), false)
+		requirePaid(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), request, false)
+		_, _, _ = wallet.Send(t.Context(), withAmount(request, 500))
+		f.requireDebit(t, 401)
+	})
+}

@@ -82,7 +82,7 @@ func (w *Wallet) describeFailure(ctx context.Context, reply *walletstate.Reply) 
 	case walletstate.FailureRenewalUnconfirmed:
 		return &DeclinedError{Code: CodeConfirmationRequired, Detail: "the account has a final payment with the payee and the reference of this request and another expiry, so the ledger would not detect a second payment"}
 	case walletstate.FailureAmountUnconfirmed:
-		const detail = "no gateway has told whether another device of the account has paid this request, and the ledger would not detect a second payment with another amount"
+		const detail = "too few gateways have told whether another device of the account has paid this request, and the ledger would not detect a second payment with another amount"
 		if reply.Record.State == walletstate.StatePending {
 			return &OutcomeUnknownError{PaymentID: w.computeID(signed), Cause: errors.New(detail + "; the payment is pending, and needs a confirmation to be returned again")}
 		}

@@ -21,7 +21,7 @@ func (w *Wallet) runBackgroundTask(task *walletstate.Task) {
 	case walletstate.TaskProveAccount:
 		w.endTask(w.proveAccount(ctx, task))
 	case walletstate.TaskSearchAmount:
-		search := w.searchRequest(ctx, task.Request)
+		search := w.searchRequest(ctx, task.Request, task.IsStrict)
 		search.Task = task.ID
 		w.endTask(search)
 	default:

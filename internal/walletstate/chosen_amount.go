@@ -8,6 +8,8 @@ import "voltra.dev/voltra/payment"
 // amountSearch is the state of the TaskSearchAmount of a purchase.
 type amountSearch struct {
 	isStarted, hasEnded, isAnswered bool
+	// isStrict is Task.IsStrict.
+	isStrict bool
 	// isPaid means that the amount of the purchase's request is that of a proven payment.
 	isPaid bool
 	// hasOtherExpiry is AmountSearchEnded.HasOtherExpiry.
@@ -31,21 +33,23 @@ func (r *Record) needsAmountCheck() bool { return isSearchable(r.getRequest()) }
 // advanceSearch starts the search if the purchase needs one.
 func (p *purchase) advanceSearch(m *Machine) (isRunning bool) {
 	if !p.search.isStarted && !p.IsConfirmedUnpaid && isSearchable(p.Request) {
-		p.startSearch(m)
+		p.startSearch(m, false)
 	}
 	return p.search.isStarted && !p.search.hasEnded
 }
 
-func (p *purchase) startSearch(m *Machine) {
+func (p *purchase) startSearch(m *Machine, isStrict bool) {
 	m.lastTaskID++
-	p.search.isStarted, m.searches[m.lastTaskID] = true, p
-	m.actions.Tasks = append(m.actions.Tasks, Task{ID: m.lastTaskID, Kind: TaskSearchAmount, Timeout: QueryTimeout, Request: p.Request})
+	p.search, m.searches[m.lastTaskID] = amountSearch{isStarted: true, isStrict: isStrict}, p
+	m.actions.Tasks = append(m.actions.Tasks, Task{ID: m.lastTaskID, Kind: TaskSearchAmount, Timeout: QueryTimeout, Request: p.Request, IsStrict: isStrict})
 }
 
-// needsRenewalSearch reports whether the account shows another file, which can have paid the request with another expiry. That search needs no answer.
-func (p *purchase) needsRenewalSearch(m *Machine) bool {
+// needsOtherFileSearch reports whether the account shows another file, which can have paid the request with another expiry or amount.
+// For a fixed amount, that search needs no answer. For a chosen one it is strict, and follows a first search that has found no payment.
+func (p *purchase) needsOtherFileSearch(m *Machine) bool {
 	hasOtherFile := m.counters.SkippedAtMillis > 0 || m.account.latestRead.NextSequence > m.counters.SpentCount+uint64(len(m.unresolved))
-	return hasOtherFile && p.isOnline && !p.search.isStarted && !p.IsConfirmedUnpaid && isListed(p.Request)
+	needsStrictSearch := isSearchable(p.Request) && p.search.isAnswered && !p.search.isStrict && !p.search.isPaid && !p.search.hasOtherExpiry
+	return hasOtherFile && (p.isOnline && !p.search.isStarted || needsStrictSearch) && !p.IsConfirmedUnpaid && isListed(p.Request)
 }
 
 func (e AmountSearchEnded) applyTo(m *Machine) {

@@ -157,6 +157,8 @@ type Task struct {
 	Signed  payment.Signed
 	// Request is the subject of TaskSearchAmount.
 	Request payment.Request
+	// IsStrict makes TaskSearchAmount need the lists of so many gateways that one is honest.
+	IsStrict bool
 	// ChecksAmount turns TaskSubmit into TaskCancel if a search proves that the account has paid the request with another amount.
 	ChecksAmount bool
 	// GracePeriod is the time for which the host first waits for the outcome, as for TaskObserve.

@@ -113,8 +113,8 @@ func (p *purchase) advance(m *Machine, isInterrupted bool) Reply {
 		return reply
 	case isSearching:
 		return m.awaitTask()
-	case sale == nil && p.needsRenewalSearch(m):
-		p.startSearch(m)
+	case sale == nil && p.needsOtherFileSearch(m):
+		p.startSearch(m, isSearchable(p.Request))
 		return m.awaitTask()
 	case sale == nil:
 		return p.signNewPayment(m)

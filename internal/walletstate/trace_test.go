@@ -107,7 +107,7 @@ func convertTask(task Task) any {
 	if task.Kind < TaskReadAccount {
 		converted["signed"] = json.RawMessage(task.Signed.AppendJSON(nil))
 	} else if task.Kind == TaskSearchAmount {
-		converted["request"] = convertRequest(task.Request)
+		converted["request"], converted["isStrict"] = convertRequest(task.Request), task.IsStrict
 	}
 	return converted
 }

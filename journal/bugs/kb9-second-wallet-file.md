@@ -1,6 +1,6 @@
 # KB9: a second wallet file pays a request again
 
-**Closed for requests with a last epoch,** which the ledger settles once for each payer. For the others, a confirmation replaces the search. Tests: `TestRangedRequestIsPaidOnceByAnyFile`, `TestExactRequestNeedsAConfirmationAfterASkippedCoin`. Expected failures: `TestForgottenSaleHidesNoExactPaymentOfAnotherFile`, `TestForgottenSaleHidesNoShortSaleOfAnotherFile`, `TestTwoAmountsThatAreChosenAtOnceArePaidOnce`, `TestUsedFilePaysNoRequestWithAnotherExpiry`.
+**Closed for requests with a last epoch,** which the ledger settles once for each payer. For the others, a confirmation replaces the search. Tests: `TestRangedRequestIsPaidOnceByAnyFile`, `TestExactRequestNeedsAConfirmationAfterASkippedCoin`. Expected failures: `TestForgottenSaleHidesNoExactPaymentOfAnotherFile`, `TestForgottenSaleHidesNoShortSaleOfAnotherFile`, `TestTwoAmountsThatAreChosenAtOnceArePaidOnce`, `TestUsedFilePaysNoRequestWithAnotherExpiry`, `TestUsedFilePaysNoSecondAmountAfterAnOmittedPayment`.
 
 ## Renewed requests
 
@@ -31,9 +31,10 @@ It takes the amount of a proven one, so the ledger answers `duplicate`, and no n
 **Invariant: without an answer to that search, a wallet signs no new amount unless the caller confirms the request as unpaid.** Test: `TestChosenAmountWithoutASearchNeedsAConfirmation`.
 **Cost:** every offline purchase with `min_amount` and `last_epoch` asks the user. An unproven claim alone is no answer, so `TestUnprovenPaymentChangesNoChosenAmount` has a second, honest gateway. [KB1502](kb1502-tip-after-an-attempt.md) covers earlier attempts.
 
-**Invariant: an answer takes the lists of f+1 gateways, or of all that the wallet has, and an empty one counts only if it starts by the request's first payable epoch.** Before, one empty list sufficed after 500 ms.
+**Invariant: for a new payment of a file that sees signs of another one, an answer takes the lists of f+1 gateways, or of all that the wallet has, and an empty one counts only if it starts by the request's first payable epoch.** Before, one empty list sufficed after 500 ms.
 Tests: `TestOmittedPaymentAllowsNoSecondAmount`, `wallet.test.js`. A gateway with an unproven claim counts as one of them, which `TestUnprovenPaymentChangesNoChosenAmount` requires.
-**Cost:** such a purchase asks the user while one of those gateways is down, for up to 256 epochs after its start, and at peak load, when its index is too short. A resubmission waits as long.
+**Cost:** such a purchase asks the user while one of those gateways is down, for up to 256 epochs after its start, and at peak load, when its index is too short. It also searches twice.
+**Failed attempt:** the same rule for every file and for resubmissions stopped the tips of an account's only wallet ([KB2180](kb2180-tip-needs-every-gateway.md)).
 **Failed attempt:** the same rule for the payments of the key commands failed `TestKeyIsReplacedAfterALostPayment`, because they cannot be confirmed. They keep the earlier search.
 
 Rejected by argument: a signed minimum in the payment, which replaces the amount in the request's ID. That also covers two offline devices. But `duplicate` would then vouch for an amount that nobody has paid,
@@ -56,7 +57,7 @@ or for an omitted payment, where one list sufficed. The searches above are the f
 | A zero reference | A second purchase of the same amount |
 | After 31 days | A new request, because an exact record of random references grows without a bound |
 | A renewal that the shop builds itself, if the file does not search or no gateway proves the payment in time | A new sale. A search before every purchase would narrow this, at the cost of a round trip each. A shop that asks again with a new reference is paid twice under any rule |
-| Another chosen amount on a second device whose search precedes the first payment, or whose honest gateways lag, cannot prove it, or list only other payments | A first payment. The amount is part of the request's ID, and a rule without it would let 0.01 settle a sale |
+| Another chosen amount on a second device whose search precedes the first payment, or gets one empty list in a resubmission or without a sign of the first file, or whose honest gateways lag, cannot prove it, or list only other payments | A first payment. The amount is part of the request's ID, and a rule without it would let 0.01 settle a sale |
 | A coin of an own payment that is kept, or is confirmed as submitted | The shop submits it. No proof helps, because the other file can spend that coin after the signature. `KeepSigned` and the confirmation are the caller's statements |
 | A coin of an own payment whose outcome is forgotten | The shop has submitted it. A confirmation was built, and made the only file confirm every fare ([KB540](../wallet-state-machine.md#findings-of-the-second-check)). A listed archive forgets no outcome |
 

@@ -107,7 +107,7 @@ export interface ProofTask {
 }
 
 /** The host reports the end of each task exactly once. */
-export type Task = PaymentTask | ProofTask | { kind: "readAccount"; timeoutMillis: number } | { kind: "searchAmount"; id: number; timeoutMillis: number; request: PaymentRequest };
+export type Task = PaymentTask | ProofTask | { kind: "readAccount"; timeoutMillis: number } | { kind: "searchAmount"; id: number; timeoutMillis: number; request: PaymentRequest; isStrict: boolean };
 
 export type Failure =
   | "interrupted" | "write" | "signer" | "requestExpired" | "unfunded" | "sequenceUnknown" | "wrongNetwork" | "earlierKept" | "earlierUncancelled" | "earlierUnknown"

@@ -7,7 +7,7 @@ import { MAX_PENDING_COUNT } from "./purchase.js";
 export function describeFailure(failure: Failure, { record, uncancelled, paymentId, signerError }: Reply, writeError: unknown): Error {
   const describeBlocker = (cause: string) => new WalletDeclinedError("earlier_payment_pending", `payment ${record!.paymentId} with sequence number ${record!.signed.sequence} ${cause}`);
   const distantText = `lastEpoch of the request is over ${MAX_LIFETIME_EPOCHS} epochs after the newest proven checkpoint, so the payment might not be cancellable`;
-  const searchText = "no gateway has told whether another device of the account has paid this request, and the ledger would not detect a second payment with another amount";
+  const searchText = "too few gateways have told whether another device of the account has paid this request, and the ledger would not detect a second payment with another amount";
   switch (failure) {
     case "interrupted": return new WalletDeclinedError("interrupted", "the call has timed out or was aborted");
     case "write": return new WalletDeclinedError("storage_failed", `a write has failed: ${writeError}`, writeError);

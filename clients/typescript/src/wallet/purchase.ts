@@ -23,6 +23,7 @@ export class Purchase {
   #hasRepeatedStages = false;
   /** The state of the search for a chosen amount. With "paid", the amount of the request is that of a proven payment. */
   #search: "running" | "unanswered" | "unpaid" | "paid" | "otherExpiry" | undefined;
+  #isSearchStrict = false;
 
   constructor(private readonly m: WalletState, private readonly start: StartPurchase) {
     [this.#preparation, this.#initialFenceCount] = [new Preparation(m, start), m.pipeline.fenceCount];
@@ -63,7 +64,7 @@ export class Purchase {
     if (sale && !isHandOver && !this.#mayRepeatSkippedCoin) m.storeFlag(sale, "isSuperseded", false);
     const isSearching = this.#advanceSearch();
     const reply = (await preparation.advanceStages()) ?? (isSearching ? m.awaitTask() : undefined);
-    if (!reply && !sale && this.#needsRenewalSearch()) return this.#startSearch(), m.awaitTask();
+    if (!reply && !sale && this.#needsOtherWalletSearch()) return this.#startSearch(isSearchable(this.start.request)), m.awaitTask();
     if (reply || !sale) return reply ?? this.#signNewPayment();
     if ((this.#search === "paid" && !this.#hasLedgerRequest(sale)) || this.#search === "otherExpiry" || m.hasReplacedSigner(sale.record) || (sale.record.isSuperseded && this.#mayRepeatSkippedCoin)) return this.#cancelPayment(sale);
     if (isHandOver && !preparation.isUsableByShop(sale)) return failCall("outcomeUnknown", { record: sale.record });
@@ -80,25 +81,29 @@ export class Purchase {
 
   /** Starts the search if the call needs one, and reports whether it is running. */
   #advanceSearch(): boolean {
-    if (!this.#search && !this.start.isConfirmedUnpaid && isSearchable(this.start.request)) this.#startSearch();
+    if (!this.#search && !this.start.isConfirmedUnpaid && isSearchable(this.start.request)) this.#startSearch(false);
     return this.#search === "running";
   }
 
-  #startSearch(): void {
+  #startSearch(isStrict: boolean): void {
     const [{ m, start }, isChosen] = [this, isSearchable(this.start.request)];
-    this.#search = "running";
-    m.actions.tasks.push({ kind: "searchAmount", id: ++m.lastTaskId, timeoutMillis: QUERY_TIMEOUT_MILLIS, request: start.request });
+    [this.#search, this.#isSearchStrict] = ["running", isStrict];
+    m.actions.tasks.push({ kind: "searchAmount", id: ++m.lastTaskId, timeoutMillis: QUERY_TIMEOUT_MILLIS, request: start.request, isStrict });
     m.searches.set(m.lastTaskId, ({ paidAmount, hasOtherExpiry, isAnswered }) => {
       this.#search = hasOtherExpiry ? "otherExpiry" : isChosen && paidAmount ? "paid" : isAnswered || !isChosen ? "unpaid" : "unanswered";
       if (this.#search === "paid") start.request = { ...start.request, amount: paidAmount! };
     });
   }
 
-  /** Reports whether the account shows another wallet, which can have paid the request with another expiry. That search needs no answer. */
-  #needsRenewalSearch(): boolean {
+  /**
+   * Reports whether the account shows another wallet, which can have paid the request with another expiry or amount.
+   * For a fixed amount, that search needs no answer. For a chosen one it is strict, and follows a first search that has found no payment.
+   */
+  #needsOtherWalletSearch(): boolean {
     const { m, start } = this;
     const hasOtherWallet = m.counters.skippedAtMillis > 0 || m.account.latestRead.nextSequence > m.counters.spentCount + m.unresolved.length;
-    return hasOtherWallet && this.#preparation.isOnline && !this.#search && !start.isConfirmedUnpaid && isSearchable({ ...start.request, minAmount: 1n });
+    const needsStrictSearch = isSearchable(start.request) && this.#search === "unpaid" && !this.#isSearchStrict;
+    return hasOtherWallet && ((this.#preparation.isOnline && !this.#search) || needsStrictSearch) && !start.isConfirmedUnpaid && isSearchable({ ...start.request, minAmount: 1n });
   }
 
   /** Cancels a pending payment that the ledger could apply beside another one of its request, or that has an earlier key. Its refusal restarts the call. */

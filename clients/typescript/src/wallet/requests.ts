@@ -88,12 +88,12 @@ export class WalletRequests {
 
   /**
    * Looks for a proven payment that the account has made with the reference of request.
-   * For a chosen amount, only the lists of so many gateways that one is honest are an answer. Another search ends like an account read.
+   * With needsHonestList, only the lists of so many gateways that one is honest are an answer. Another search ends like an account read.
    */
-  findPaidAmount(request: PaymentRequest, outerSignal: AbortSignal): Promise<AmountSearch> {
+  findPaidAmount(request: PaymentRequest, outerSignal: AbortSignal, needsHonestList = false): Promise<AmountSearch> {
     const { ranking: { gateways }, network, trustGateways } = this.context;
     const isKeyCommand = request.reference.startsWith(KEY_REFERENCE_PREFIX); // No outage of gateways may delay the replacement of a key.
-    const isStrict = request.minAmount !== undefined && !isKeyCommand && !trustGateways;
+    const isStrict = needsHonestList && !isKeyCommand && !trustGateways;
     const hasSameExpiry = ({ expiresAt, ranged }: Payment) => expiresAt === request.expiresAt && ranged?.lastEpoch === request.lastEpoch;
     const requiredCount = isStrict ? Math.min(gateways.length, Math.floor(network.validatorCount / 5) + 1) : this.#confirmingCount;
     const requiredEpochs = isStrict ? { first: Math.max(request.lastEpoch! - MAX_LIFETIME_EPOCHS, 1), last: 1 } : undefined;
@@ -115,7 +115,7 @@ export class WalletRequests {
         if (emptyCount > 0 && emptyCount + unprovenCount >= requiredCount) resolve({ isAnswered: true });
         else if (!isStrict && emptyCount > 0) void waitMillis(MAX_ACCOUNT_AGE_MILLIS / 2, signal).then(() => resolve({ isAnswered: true }));
       };
-      void Promise.all(Array.from({ length: Math.max(QUERY_FANOUT, requiredCount + 1) }, askNextGateway)).then(() => resolve({ isAnswered: !isStrict && emptyCount > 0 }));
+      void Promise.all(Array.from({ length: Math.max(QUERY_FANOUT, 2 * requiredCount - 1) }, askNextGateway)).then(() => resolve({ isAnswered: !isStrict && emptyCount > 0 }));
     }));
   }
 

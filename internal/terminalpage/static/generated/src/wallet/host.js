@@ -100,7 +100,7 @@ export class WalletHost {
             if (task.kind === "proveAccount")
                 return this.#applyEvent({ type: "accountProofEnded", ...(await this.requests.proveAccount(task, signal)) });
             if (task.kind === "searchAmount")
-                return this.#applyEvent({ type: "amountSearchEnded", task: task.id, ...(await this.requests.findPaidAmount(task.request, signal)) });
+                return this.#applyEvent({ type: "amountSearchEnded", task: task.id, ...(await this.requests.findPaidAmount(task.request, signal, task.isStrict)) });
             return this.#runPaymentTask(task, signal);
         });
     }

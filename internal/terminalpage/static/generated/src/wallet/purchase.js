@@ -17,6 +17,7 @@ export class Purchase {
     #isRepeat = false;
     #hasRepeatedStages = false;
     #search;
+    #isSearchStrict = false;
     constructor(m, start) {
         this.m = m;
         this.start = start;
@@ -64,8 +65,8 @@ export class Purchase {
             m.storeFlag(sale, "isSuperseded", false);
         const isSearching = this.#advanceSearch();
         const reply = (await preparation.advanceStages()) ?? (isSearching ? m.awaitTask() : undefined);
-        if (!reply && !sale && this.#needsRenewalSearch())
-            return this.#startSearch(), m.awaitTask();
+        if (!reply && !sale && this.#needsOtherWalletSearch())
+            return this.#startSearch(isSearchable(this.start.request)), m.awaitTask();
         if (reply || !sale)
             return reply ?? this.#signNewPayment();
         if ((this.#search === "paid" && !this.#hasLedgerRequest(sale)) || this.#search === "otherExpiry" || m.hasReplacedSigner(sale.record) || (sale.record.isSuperseded && this.#mayRepeatSkippedCoin))
@@ -86,23 +87,24 @@ export class Purchase {
     }
     #advanceSearch() {
         if (!this.#search && !this.start.isConfirmedUnpaid && isSearchable(this.start.request))
-            this.#startSearch();
+            this.#startSearch(false);
         return this.#search === "running";
     }
-    #startSearch() {
+    #startSearch(isStrict) {
         const [{ m, start }, isChosen] = [this, isSearchable(this.start.request)];
-        this.#search = "running";
-        m.actions.tasks.push({ kind: "searchAmount", id: ++m.lastTaskId, timeoutMillis: QUERY_TIMEOUT_MILLIS, request: start.request });
+        [this.#search, this.#isSearchStrict] = ["running", isStrict];
+        m.actions.tasks.push({ kind: "searchAmount", id: ++m.lastTaskId, timeoutMillis: QUERY_TIMEOUT_MILLIS, request: start.request, isStrict });
         m.searches.set(m.lastTaskId, ({ paidAmount, hasOtherExpiry, isAnswered }) => {
             this.#search = hasOtherExpiry ? "otherExpiry" : isChosen && paidAmount ? "paid" : isAnswered || !isChosen ? "unpaid" : "unanswered";
             if (this.#search === "paid")
                 start.request = { ...start.request, amount: paidAmount };
         });
     }
-    #needsRenewalSearch() {
+    #needsOtherWalletSearch() {
         const { m, start } = this;
         const hasOtherWallet = m.counters.skippedAtMillis > 0 || m.account.latestRead.nextSequence > m.counters.spentCount + m.unresolved.length;
-        return hasOtherWallet && this.#preparation.isOnline && !this.#search && !start.isConfirmedUnpaid && isSearchable({ ...start.request, minAmount: 1n });
+        const needsStrictSearch = isSearchable(start.request) && this.#search === "unpaid" && !this.#isSearchStrict;
+        return hasOtherWallet && ((this.#preparation.isOnline && !this.#search) || needsStrictSearch) && !start.isConfirmedUnpaid && isSearchable({ ...start.request, minAmount: 1n });
     }
     #cancelPayment(sale) {
         this.m.storeFlag(sale, "isSuperseded", true);

@@ -69,10 +69,10 @@ export class WalletRequests {
             void Promise.allSettled(gateways.map(askGateway)).then(() => resolve({ ...read, isWrongNetwork: wrongNetworkCount === gateways.length }));
         }));
     }
-    findPaidAmount(request, outerSignal) {
+    findPaidAmount(request, outerSignal, needsHonestList = false) {
         const { ranking: { gateways }, network, trustGateways } = this.context;
         const isKeyCommand = request.reference.startsWith(KEY_REFERENCE_PREFIX);
-        const isStrict = request.minAmount !== undefined && !isKeyCommand && !trustGateways;
+        const isStrict = needsHonestList && !isKeyCommand && !trustGateways;
         const hasSameExpiry = ({ expiresAt, ranged }) => expiresAt === request.expiresAt && ranged?.lastEpoch === request.lastEpoch;
         const requiredCount = isStrict ? Math.min(gateways.length, Math.floor(network.validatorCount / 5) + 1) : this.#confirmingCount;
         const requiredEpochs = isStrict ? { first: Math.max(request.lastEpoch - MAX_LIFETIME_EPOCHS, 1), last: 1 } : undefined;
@@ -100,7 +100,7 @@ export class WalletRequests {
                 else if (!isStrict && emptyCount > 0)
                     void waitMillis(MAX_ACCOUNT_AGE_MILLIS / 2, signal).then(() => resolve({ isAnswered: true }));
             };
-            void Promise.all(Array.from({ length: Math.max(QUERY_FANOUT, requiredCount + 1) }, askNextGateway)).then(() => resolve({ isAnswered: !isStrict && emptyCount > 0 }));
+            void Promise.all(Array.from({ length: Math.max(QUERY_FANOUT, 2 * requiredCount - 1) }, askNextGateway)).then(() => resolve({ isAnswered: !isStrict && emptyCount > 0 }));
         }));
     }
     async proveAccount({ minSequence, minCheckpoint, expectedCheckpoint, timeoutMillis }, signal) {
