@@ -15,6 +15,8 @@ const (
 type accountQueries struct {
 	isReading, isProving bool
 	latestRead           AccountReadEnded
+	// hasCheckedLowRead means that latestRead has had its proof for being below SpentCount. Any number of purchases can share that read.
+	hasCheckedLowRead bool
 	// currentProof is the latest one with IsCurrent.
 	currentProof AccountProofEnded
 	// comparisonDueTime is when latestRead is too old for StartComparison.
@@ -33,6 +35,7 @@ func (m *Machine) startAccountRead() {
 }
 
 func (e AccountReadEnded) applyTo(m *Machine) {
+	m.account.hasCheckedLowRead = false
 	m.account.isReading, m.account.latestRead = false, e
 	if e.IsConnected && !e.IsUnfunded && !e.IsWrongNetwork {
 		m.account.readDueTime = m.now.Add(DefaultLifetime)
@@ -79,7 +82,8 @@ func (p *purchase) proveDoubtfulSequence(m *Machine) {
 		sequence = m.counters.SpentCount
 	}
 	if read.NextSequence <= sequence && !m.counters.mayBeTooLow() && (read.IsAgreed || read.HasClaim && !m.isEmpty()) {
-		if read.IsAgreed && read.NextSequence < m.counters.SpentCount { // The gateways lag, or the network has lost spends.
+		if read.IsAgreed && read.NextSequence < m.counters.SpentCount && !m.account.hasCheckedLowRead { // The gateways lag, or the network has lost spends.
+			m.account.hasCheckedLowRead = true
 			m.startAccountProof(0, QueryTimeout)
 		}
 		return

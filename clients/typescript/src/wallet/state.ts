@@ -58,7 +58,7 @@ export class WalletState {
   /** The receivers of the results of the running searches, by task. */
   readonly searches = new Map<number, (search: AmountSearch) => void>();
   readonly account = {
-    isReading: false, isProving: false, latestRead: NO_READ as AccountRead, readDueMillis: 0, currentProofCount: 0,
+    isReading: false, isProving: false, hasCheckedLowRead: false, latestRead: NO_READ as AccountRead, readDueMillis: 0, currentProofCount: 0,
     currentProof: undefined as AccountProof | undefined, comparisonDueMillis: 0,
   };
   /** internal/walletstate/pipeline.go says when an exact payment may follow an unresolved one. */

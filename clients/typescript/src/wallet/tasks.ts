@@ -113,7 +113,7 @@ function discardForgotten(m: WalletState): void {
 }
 
 export function applyAccountRead(m: WalletState, read: AccountRead): void {
-  [m.account.isReading, m.account.latestRead] = [false, read];
+  [m.account.isReading, m.account.latestRead, m.account.hasCheckedLowRead] = [false, read, false];
   if (read.isConnected && !read.isUnfunded && !read.isWrongNetwork) m.account.readDueMillis = m.nowMillis + DEFAULT_LIFETIME_MILLIS;
 }
 

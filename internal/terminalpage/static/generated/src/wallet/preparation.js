@@ -168,8 +168,10 @@ export class Preparation {
         const [{ m }, read] = [this, this.m.account.latestRead];
         const sequence = this.passesClaimedSpend ? m.counters.spentCount : m.findFreeSequence().sequence;
         if (read.nextSequence <= sequence && !m.mayCountBeTooLow && (read.isAgreed || (read.hasClaim && !m.isEmpty))) {
-            if (read.isAgreed && read.nextSequence < m.counters.spentCount)
+            if (read.isAgreed && read.nextSequence < m.counters.spentCount && !m.account.hasCheckedLowRead) {
+                m.account.hasCheckedLowRead = true;
                 startProof(m);
+            }
             return;
         }
         startProof(m, { minSequence: read.nextSequence, timeoutMillis: read.isAgreed ? CERTIFICATION_TIMEOUT_MILLIS : QUERY_TIMEOUT_MILLIS });

@@ -36,7 +36,7 @@ export class WalletState {
     tasks = new Map();
     searches = new Map();
     account = {
-        isReading: false, isProving: false, latestRead: NO_READ, readDueMillis: 0, currentProofCount: 0,
+        isReading: false, isProving: false, hasCheckedLowRead: false, latestRead: NO_READ, readDueMillis: 0, currentProofCount: 0,
         currentProof: undefined, comparisonDueMillis: 0,
     };
     pipeline = { state: "closed", fence: undefined, inFlight: new Set(), waitingCalls: new Set(), fenceCount: 0, unfundedFenceNumber: 0 };

@@ -104,7 +104,7 @@ function discardForgotten(m) {
         discardEntry(m, open);
 }
 export function applyAccountRead(m, read) {
-    [m.account.isReading, m.account.latestRead] = [false, read];
+    [m.account.isReading, m.account.latestRead, m.account.hasCheckedLowRead] = [false, read, false];
     if (read.isConnected && !read.isUnfunded && !read.isWrongNetwork)
         m.account.readDueMillis = m.nowMillis + DEFAULT_LIFETIME_MILLIS;
 }
