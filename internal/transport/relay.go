@@ -120,7 +120,7 @@ func (r *receiver) handleEnvelope(envelope []byte) (isValid bool) {
 		}
 		return r.handleSessionPacket(packet, true)
 	}
-	r.counters.rateLimitDropCount.Add(r.sender.relayQueue.pushPacket(r.config.Self, relayedPacket{hops: hops, data: slices.Clone(packet), arrivalTime: r.now}))
+	r.counters.rateLimitDropCount.Add(r.sender.relayQueue.pushPacket(r.config.Self, relayedPacket{hops: hops, data: packet, arrivalTime: r.now}))
 	signalChannel(r.sender.wake)
 	return true
 }

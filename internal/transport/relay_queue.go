@@ -1,7 +1,8 @@
 package transport
 
 import (
-	"cmp"
+	"container/heap"
+	"container/list"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,9 @@ const (
 	maxRelayQueueDelay = 500 * time.Millisecond
 )
 
+// relayOverflowLimit applies to the sum of all peers, in costBytes. It exceeds the rate at which one honest relay forwards.
+var relayOverflowLimit = rateLimit{perSecond: 16 << 20, burst: maxRelayQueueBytes}
+
 // relayedPacket is the content of an envelope that waits at a relay.
 type relayedPacket struct {
 	hops        hopList
@@ -22,39 +26,94 @@ type relayedPacket struct {
 	arrivalTime time.Duration
 }
 
+// getCostBytes rises with the relay count, as do the nodes that the packet can need.
 func (p relayedPacket) getCostBytes() int {
-	return max(envelopeOverheadBytes+len(p.data), minMessageCostBytes)
+	return max(envelopeOverheadBytes+len(p.data), minMessageCostBytes*len(p.hops.listRelays()))
 }
 
 // relayQueue is a hierarchical fair queue. Its levels are the hops before this validator, the last one first, and then the target.
 // An honest relay authenticates the hop before it. So a faulty validator can name any earlier hops, but only within its own subtree.
-// It is safe for concurrent use.
+// It also chooses the number of branches, so no operation scans the children of a node. The queue is safe for concurrent use.
 type relayQueue struct {
 	mutex sync.Mutex
 	root  relayQueueNode
+	// nodes is one map for all levels, because a map for each node would keep its largest size.
+	nodes          map[relayNodeKey]*relayQueueNode
+	overflowBucket tokenBucket
+}
+
+type relayNodeKey struct {
+	parent *relayQueueNode
+	hop    protocol.ValidatorIndex
 }
 
 // relayQueueNode has either children or packets. Only the root can be empty.
 type relayQueueNode struct {
-	key       protocol.ValidatorIndex
+	key       relayNodeKey
 	costBytes int
-	// children is in round-robin order.
-	children []*relayQueueNode
-	packets  queue[relayedPacket]
+	// roundRobin and byCost both hold the children.
+	roundRobin list.List
+	byCost     relayNodeHeap
+	// element and heapIndex locate the node in the roundRobin and byCost of its parent.
+	element   *list.Element
+	heapIndex int
+	packets   list.List
 }
 
-// pushPacket drops packets of the largest subtree while the queue exceeds maxRelayQueueBytes.
+// relayNodeHeap is a heap.Interface with the highest costBytes first.
+type relayNodeHeap []*relayQueueNode
+
+func (h *relayNodeHeap) Len() int { return len(*h) }
+
+func (h *relayNodeHeap) Less(first, second int) bool {
+	return (*h)[first].costBytes > (*h)[second].costBytes
+}
+
+func (h *relayNodeHeap) Swap(first, second int) {
+	nodes := *h
+	nodes[first], nodes[second] = nodes[second], nodes[first]
+	nodes[first].heapIndex, nodes[second].heapIndex = first, second
+}
+
+func (h *relayNodeHeap) Push(node any) { *h = append(*h, node.(*relayQueueNode)) }
+
+func (h *relayNodeHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	node := (*h)[lastIndex]
+	if *h = slices.Delete(*h, lastIndex, lastIndex+1); len(*h) > 0 && len(*h) < cap(*h)/4 {
+		*h = slices.Clone(*h)
+	}
+	return node
+}
+
+// pushPacket copies packet.data. It drops packets of the largest subtree while the queue exceeds maxRelayQueueBytes.
 func (q *relayQueue) pushPacket(self protocol.ValidatorIndex, packet relayedPacket) (droppedCount uint64) {
-	keys := slices.Clone(packet.hops[:slices.Index(packet.hops, self)])
-	slices.Reverse(keys)
+	earlierHops := packet.hops[:slices.Index(packet.hops, self)]
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if !q.admitPacket(earlierHops[len(earlierHops)-1], packet) {
+		return 1
+	}
+	keys := slices.Clone(earlierHops)
+	slices.Reverse(keys)
+	packet.data = slices.Clone(packet.data)
+	if q.nodes == nil {
+		q.nodes = map[relayNodeKey]*relayQueueNode{}
+	}
 	// self is no earlier hop, so it separates the targets from those.
-	q.root.insertPacket(append(keys, self, packet.hops.getTarget()), packet)
+	q.insertPacket(&q.root, append(keys, self, packet.hops.getTarget()), packet)
 	for ; q.root.costBytes > maxRelayQueueBytes; droppedCount++ {
-		q.root.removePacket(true)
+		q.removePacket(&q.root, true)
 	}
 	return droppedCount
+}
+
+// admitPacket bounds the rate of insertions, which run on the receiver goroutine. A packet needs no tokens if it fits,
+// or if the branch of previousHop is below half the mean size. Drops take from the largest branch, so the rate of popPacket bounds both cases.
+func (q *relayQueue) admitPacket(previousHop protocol.ValidatorIndex, packet relayedPacket) bool {
+	branch := q.nodes[relayNodeKey{&q.root, previousHop}]
+	return q.root.costBytes+packet.getCostBytes() <= maxRelayQueueBytes || branch == nil || 2*branch.costBytes*len(q.root.byCost) < q.root.costBytes ||
+		q.overflowBucket.takeTokens(packet.arrivalTime, relayOverflowLimit, packet.getCostBytes())
 }
 
 func (q *relayQueue) isEmpty() bool {
@@ -67,35 +126,41 @@ func (q *relayQueue) isEmpty() bool {
 func (q *relayQueue) popPacket() relayedPacket {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.root.removePacket(false)
+	return q.removePacket(&q.root, false)
 }
 
-func (n *relayQueueNode) insertPacket(keys hopList, packet relayedPacket) {
+func (q *relayQueue) insertPacket(n *relayQueueNode, keys hopList, packet relayedPacket) {
 	if n.costBytes += packet.getCostBytes(); len(keys) == 0 {
-		n.packets.pushItem(packet)
+		n.packets.PushBack(packet)
 		return
 	}
-	index := slices.IndexFunc(n.children, func(child *relayQueueNode) bool { return child.key == keys[0] })
-	if index < 0 {
-		index, n.children = len(n.children), append(n.children, &relayQueueNode{key: keys[0]})
+	key := relayNodeKey{n, keys[0]}
+	child := q.nodes[key]
+	if child == nil {
+		child = &relayQueueNode{key: key, heapIndex: len(n.byCost)}
+		q.nodes[key], child.element = child, n.roundRobin.PushBack(child)
+		heap.Push(&n.byCost, child)
 	}
-	n.children[index].insertPacket(keys[1:], packet)
+	q.insertPacket(child, keys[1:], packet)
+	heap.Fix(&n.byCost, child.heapIndex)
 }
 
 // removePacket follows the largest child at each level if isOverflow is set, and otherwise the round-robin order.
-func (n *relayQueueNode) removePacket(isOverflow bool) (packet relayedPacket) {
-	if len(n.children) == 0 {
-		packet = n.packets.popItem()
+func (q *relayQueue) removePacket(n *relayQueueNode, isOverflow bool) (packet relayedPacket) {
+	if len(n.byCost) == 0 {
+		packet = n.packets.Remove(n.packets.Front()).(relayedPacket)
 	} else {
-		child := n.children[0]
-		if isOverflow {
-			child = slices.MaxFunc(n.children, func(first, second *relayQueueNode) int { return cmp.Compare(first.costBytes, second.costBytes) })
+		child := n.byCost[0]
+		if !isOverflow {
+			child = n.roundRobin.Front().Value.(*relayQueueNode)
+			n.roundRobin.MoveToBack(child.element)
 		}
-		packet = child.removePacket(isOverflow)
-		if index := slices.Index(n.children, child); child.costBytes == 0 {
-			n.children = slices.Delete(n.children, index, index+1)
-		} else if !isOverflow {
-			n.children = append(n.children[1:], child)
+		if packet = q.removePacket(child, isOverflow); child.costBytes > 0 {
+			heap.Fix(&n.byCost, child.heapIndex)
+		} else {
+			delete(q.nodes, child.key)
+			n.roundRobin.Remove(child.element)
+			heap.Remove(&n.byCost, child.heapIndex)
 		}
 	}
 	n.costBytes -= packet.getCostBytes()

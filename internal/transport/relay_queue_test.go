@@ -110,3 +110,52 @@ func TestFloodTakesNoShareOfAnotherOrigin(t *testing.T) {
 		require.Equal(t, 2*280/4, honestCount, name)
 	}
 }
+
+// KB2160. The queue is full, so each packet also causes a drop. The fastest of several runs excludes pauses of the machine.
+func TestRelayQueueCostIsIndependentOfTheBranchCount(t *testing.T) {
+	const capacity = maxRelayQueueBytes / minMessageCostBytes
+	measureCost := func(createHops func(index protocol.ValidatorIndex) hopList) time.Duration {
+		var relayed relayQueue
+		var index protocol.ValidatorIndex
+		pushPackets := func(count int) time.Duration {
+			startTime := time.Now()
+			for range count {
+				index++
+				relayed.pushPacket(1, relayedPacket{hops: createHops(100 + index), arrivalTime: time.Duration(index) * time.Millisecond})
+			}
+			return time.Since(startTime)
+		}
+		pushPackets(capacity)
+		shortest := time.Hour
+		for range 200 {
+			shortest = min(shortest, pushPackets(50))
+		}
+		for !relayed.isEmpty() {
+			relayed.popPacket()
+		}
+		require.Empty(t, relayed.nodes)
+		return shortest
+	}
+	limit := 25 * measureCost(func(protocol.ValidatorIndex) hopList { return hopList{9, 1, 2} })
+	require.Less(t, measureCost(func(index protocol.ValidatorIndex) hopList { return hopList{9, 1, index} }), limit, "distinct targets")
+	require.Less(t, measureCost(func(index protocol.ValidatorIndex) hopList { return hopList{index, 9, 1, 2} }), limit, "distinct origins")
+}
+
+// KB2160. Validators 8 and 9 send 100,000 small envelopes in a second, each with five new branches.
+func TestFloodCausesBoundedInsertions(t *testing.T) {
+	var relayed relayQueue
+	insertedCount := 0
+	for index := range 100_000 {
+		forged, now := protocol.ValidatorIndex(100+index%60_000), time.Duration(index)*10*time.Microsecond
+		hops := hopList{forged, forged + 1, forged + 2, forged + 3, forged + 4, protocol.ValidatorIndex(8 + index%2), 1, 2}
+		relayed.pushPacket(1, relayedPacket{hops: hops, arrivalTime: now})
+		if branch := relayed.nodes[relayNodeKey{&relayed.root, hops[5]}]; relayed.nodes[relayNodeKey{branch, hops[4]}] != nil {
+			insertedCount++
+		}
+		if index%1000 == 0 {
+			relayed.pushPacket(1, relayedPacket{hops: hopList{0, 1, 2}, arrivalTime: now})
+		}
+	}
+	require.Less(t, insertedCount, 20_000)
+	require.Equal(t, 100*minMessageCostBytes, relayed.nodes[relayNodeKey{&relayed.root, 0}].costBytes, "queued bytes of validator 0")
+}

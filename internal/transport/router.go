@@ -207,7 +207,11 @@ func (r *router) handleArrival(now time.Duration, arrival searchArrival) {
 	remote, state, search := arrival.origin, &r.states[arrival.origin.index], arrival.search
 	// A second process with the peer's key must not replace the echo for the one that has the session.
 	shared, _ := remote.findSession(search.sessionID)
-	isShared, wasShared := shared != nil, now < state.sharedSessionExpiry
+	// A relay can repeat a search after its process has stopped, so only a new ID shows that the session is still shared.
+	isShared, wasShared := shared != nil && search.id > shared.highestSearchID, now < state.sharedSessionExpiry
+	if isShared {
+		shared.highestSearchID = search.id
+	}
 	if wasShared && !isShared || isShared == wasShared && search.id <= state.inbound.id && now < state.inboundExpiry {
 		return
 	}

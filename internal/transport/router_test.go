@@ -280,6 +280,22 @@ func TestSecondProcessDoesNotReplaceTheEcho(t *testing.T) {
 	checkEcho(time.Second+routeSuspectAge, direct, routeSearch{id: 40}, direct) // The first process has stopped.
 }
 
+// KB2161. Validator 0 has restarted, and validator 2 repeats a search of the process that had session 7.
+func TestReplayedSearchDoesNotReplaceTheEcho(t *testing.T) {
+	target := newRouterFixture(4, 1, cutRingLinks(4, 1)).receivers[1]
+	remote := &target.peers[0]
+	remote.current.Store(&session{id: 7, version: wire.Version10})
+	remote.isUnanswered.Store(true)
+	for now := time.Second; now < time.Minute; now += probeTickInterval {
+		target.router.handleArrival(now, searchArrival{hops: hopList{0, 2, 1}, origin: remote, search: routeSearch{id: 10, sessionID: 7}})
+		target.router.handleArrival(now, searchArrival{hops: hopList{0, 3, 1}, origin: remote, search: routeSearch{id: uint64(now)}})
+		if now >= time.Second+routeSuspectAge {
+			require.Equal(t, routeEcho{id: uint64(now), hops: hopList{0, 3, 1}}, target.router.states[0].inbound, "echo at %v", now)
+			require.True(t, remote.isSessionUnshared.Load())
+		}
+	}
+}
+
 // KB1810.
 func TestEnvelopeGoesToNoAlternate(t *testing.T) {
 	outbound := newRouterFixture(3, 1, func(int, int) bool { return true }).receivers[1].sender

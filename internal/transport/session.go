@@ -48,6 +48,9 @@ type session struct {
 	// Owned by the receiving goroutine.
 	inbound directionCipher
 	window  replayWindow
+
+	// highestSearchID is that of the peer's searches which have named this session. The router owns it.
+	highestSearchID uint64
 }
 
 // sealPacket fills in the header of packet, whose frames start at dataHeaderBytes, and encrypts it in place.

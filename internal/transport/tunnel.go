@@ -25,6 +25,9 @@ const (
 // tunnelRateLimit applies to the sum of all tunnels, and leaves most of a relay's budget to the votes.
 var tunnelRateLimit = rateLimit{perSecond: 4 << 20, burst: 128 << 10}
 
+// tunnelAcknowledgmentLimit applies to each peer. Acknowledgments are cumulative, so one that waits also covers the later segments.
+var tunnelAcknowledgmentLimit = rateLimit{perSecond: 100, burst: 64}
+
 // tunnelFrame is the only frame of its packet. One without data only acknowledges.
 type tunnelFrame struct {
 	isFromDialer, isReset bool
@@ -59,13 +62,14 @@ type tunnels struct {
 
 	mutex     sync.Mutex
 	open      map[tunnelKey]*tunnel
-	openings  []tokenBucket // by peer
 	sentBytes tokenBucket
+	// openings and acknowledgments are indexed by peer.
+	openings, acknowledgments []tokenBucket
 }
 
 func newTunnels(t *Transport) *tunnels {
 	return &tunnels{Transport: t, window: max(minTunnelWindow, min(maxTunnelWindow, maxTunnelSegments/len(t.peers))),
-		open: map[tunnelKey]*tunnel{}, openings: make([]tokenBucket, len(t.peers))}
+		open: map[tunnelKey]*tunnel{}, openings: make([]tokenBucket, len(t.peers)), acknowledgments: make([]tokenBucket, len(t.peers))}
 }
 
 // dialTunnel returns a connection that sends nothing before its first write.
@@ -125,6 +129,13 @@ func (t *tunnels) handleFrame(now time.Duration, remote *peer, frames []byte) (i
 	default:
 	}
 	return true
+}
+
+// reserveAcknowledgment returns the delay before the next acknowledgment to remote.
+func (t *tunnels) reserveAcknowledgment(remote *peer) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.acknowledgments[remote.index].borrowTokens(t.getUptime(), tunnelAcknowledgmentLimit, 1)
 }
 
 // waitForRate reports false if lifetime has ended.

@@ -23,6 +23,8 @@ type tunnel struct {
 	// early holds the received segments from consumedCount on.
 	early         map[uint64][]byte
 	consumedCount uint64
+	// acknowledgmentDue is nil unless an acknowledgment waits for tunnelAcknowledgmentLimit.
+	acknowledgmentDue <-chan time.Time
 }
 
 // startPumps returns the channels of the segments that are written to and read from the other end of pipe. The first closes with pipe.
@@ -81,6 +83,9 @@ func (t *tunnel) run(lifetime context.Context, pipe net.Conn) {
 		case destination <- t.early[t.consumedCount]:
 			delete(t.early, t.consumedCount)
 			t.consumedCount++
+			t.scheduleAcknowledgment()
+		case <-t.acknowledgmentDue:
+			t.acknowledgmentDue = nil
 			t.sendFrame(tunnelFrame{})
 		case received := <-t.frames:
 			if received.isReset {
@@ -106,11 +111,17 @@ func (t *tunnel) sendFrame(frame tunnelFrame) {
 	t.owner.sender.enqueueFrames(t.key.remote.index, frame.encode())
 }
 
+func (t *tunnel) scheduleAcknowledgment() {
+	if t.acknowledgmentDue == nil {
+		t.acknowledgmentDue = time.After(t.owner.reserveAcknowledgment(t.key.remote))
+	}
+}
+
 func (t *tunnel) storeSegment(received tunnelFrame) {
 	switch {
 	case len(received.data) == 0:
 	case received.sequence < t.consumedCount: // The acknowledgment was lost.
-		t.sendFrame(tunnelFrame{})
+		t.scheduleAcknowledgment()
 	case received.sequence-t.consumedCount < uint64(t.owner.window):
 		t.early[received.sequence] = received.data
 	}
