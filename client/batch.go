@@ -295,7 +295,8 @@ func (g *paymentGroup) recordReplies(leader *submission, request failover.Reques
 	}
 	g.call.changed.Signal()
 	isPartial := answer.IsOverloaded && slices.ContainsFunc(replies, func(result reply) bool { return result.answer.Kind == failover.AnswerVerified })
-	if isPartial && answer.RetryAfter <= maxResumeDelay && !slices.Contains(g.partialGateways, request.Gateway) {
+	answer.IsRepeatedRejection = slices.Contains(g.partialGateways, request.Gateway)
+	if isPartial && answer.RetryAfter <= maxResumeDelay && !answer.IsRepeatedRejection {
 		g.partialGateways, g.resumeDelay = append(g.partialGateways, request.Gateway), answer.RetryAfter
 		answer = failover.Answer{Kind: failover.AnswerVerified}
 	}

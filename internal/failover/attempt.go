@@ -51,6 +51,8 @@ type Answer struct {
 	RetryAfter time.Duration
 	// IsOverloaded tells that an AnswerUnavailable is HTTP 429.
 	IsOverloaded bool
+	// IsRepeatedRejection tells that this gateway has rejected some of the same payments before, in an answer that counted as verified.
+	IsRepeatedRejection bool
 	// IsForgotten tells that an AnswerPending is for a payment beyond the gateway's retention.
 	IsForgotten bool
 	// IsBehindGap tells that an AnswerPending is for a payment that waits for an earlier one of its payer.
@@ -384,7 +386,7 @@ func (a *Attempt) HandleAnswer(now time.Time, request Request, answer Answer) {
 func (a *Attempt) rankGateway(now time.Time, tried *triedGateway, answer Answer) {
 	terminal, gateway, kind := a.terminal, tried.request.Gateway, answer.Kind
 	switch {
-	case answer.IsOverloaded && terminal.gateways[gateway].isProven:
+	case answer.IsOverloaded && !answer.IsRepeatedRejection && terminal.gateways[gateway].isProven:
 		// In an overload all running gateways answer 429, and their demotion would give the first ranks to the silent ones.
 		terminal.deferGateway(gateway)
 		tried.endedEarly = true
