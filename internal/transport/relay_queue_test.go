@@ -1,12 +1,14 @@
 package transport
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/egress"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -158,4 +160,25 @@ func TestFloodCausesBoundedInsertions(t *testing.T) {
 	}
 	require.Less(t, insertedCount, 20_000)
 	require.Equal(t, 100*minMessageCostBytes, relayed.nodes[relayNodeKey{&relayed.root, 0}].costBytes, "queued bytes of validator 0")
+}
+
+// Validator 9 floods a congested relay both directly and through validator 0.
+func TestTwoFloodsTakeNoShareOfAnotherOrigin(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2163", "forwarded envelopes of validator 0") {
+		return
+	}
+	f, honestCount := newRelayFixture(), 0
+	flood := slices.Concat(slices.Repeat([][]byte{f.createEnvelope(9, hopList{9, 1, 2})}, 200), slices.Repeat([][]byte{f.createEnvelope(0, hopList{9, 0, 1, 2})}, 60))
+	for step := range 300 {
+		envelopes := flood
+		if step%4 == 0 && step < 280 {
+			envelopes = append(slices.Clip(flood), f.createEnvelope(0, hopList{0, 1, 2}))
+		}
+		for _, route := range f.forwardEnvelopes(time.Second, envelopes...) {
+			if route[0] == 0 {
+				honestCount++
+			}
+		}
+	}
+	require.Equal(t, 280/4, honestCount, "forwarded envelopes of validator 0")
 }
