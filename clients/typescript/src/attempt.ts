@@ -3,7 +3,7 @@ import { computeLagMillis, type Ranking } from "./ranking.js";
 /** The result of one request. */
 export type Answer<T> =
   | { kind: "verified"; value: T }
-  | { kind: "pending" | "failed" | "unavailable"; detail: string; retryAfterMillis?: number; isOverloaded?: boolean; isForgotten?: boolean; isBehindGap?: boolean };
+  | { kind: "pending" | "failed" | "unavailable"; detail: string; retryAfterMillis?: number; isOverloaded?: boolean; isForgotten?: boolean; isRepeatedRejection?: boolean; isBehindGap?: boolean };
 
 export type Verdict<T> = { kind: "verified"; value: T } | { kind: "unknown"; detail: string };
 
@@ -193,7 +193,7 @@ export class Attempt<T> {
       const isRejected = answer.kind === "unavailable" && answer.isOverloaded;
       if (isRejected) this.#rejectingGateways.add(gateway);
       // In an overload all running gateways answer 429, and their demotion would give the first ranks to the silent ones.
-      if (isRejected && ranking.isProven(gateway)) ranking.deferGateway(gateway);
+      if (isRejected && !answer.isRepeatedRejection && ranking.isProven(gateway)) ranking.deferGateway(gateway);
       else if (answer.kind !== "pending" || isEarlyPending) ranking.demoteGateway(gateway);
       if (answer.isForgotten) this.#forgottenCount++;
       this.#detail = `gateway ${gateway}: ${answer.detail}`;

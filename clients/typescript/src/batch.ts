@@ -171,7 +171,8 @@ class PaymentGroup {
 
   #acceptPartial(gateway: string, worst: Answer<unknown>, answers: Answer<unknown>[]): Answer<unknown> {
     const verified = answers.find(({ kind }) => kind === "verified");
-    if (!verified || worst.kind === "verified" || !worst.isOverloaded || (worst.retryAfterMillis ?? 0) > MAX_RESUME_DELAY_MILLIS || this.#partialGateways.has(gateway)) return worst;
+    if (worst.kind !== "verified" && this.#partialGateways.has(gateway)) return { ...worst, isRepeatedRejection: true };
+    if (!verified || worst.kind === "verified" || !worst.isOverloaded || (worst.retryAfterMillis ?? 0) > MAX_RESUME_DELAY_MILLIS) return worst;
     this.#partialGateways.add(gateway);
     this.#resumeDelayMillis = worst.retryAfterMillis ?? 0;
     return verified;

@@ -167,7 +167,7 @@ export class Attempt {
             const isRejected = answer.kind === "unavailable" && answer.isOverloaded;
             if (isRejected)
                 this.#rejectingGateways.add(gateway);
-            if (isRejected && ranking.isProven(gateway))
+            if (isRejected && !answer.isRepeatedRejection && ranking.isProven(gateway))
                 ranking.deferGateway(gateway);
             else if (answer.kind !== "pending" || isEarlyPending)
                 ranking.demoteGateway(gateway);
