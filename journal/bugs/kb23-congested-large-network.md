@@ -114,7 +114,7 @@ Timelines of each second and traces of the late payments showed these loops. No 
 |---|---|
 | All payments stopped while a slow validator executed a checkpoint | [KB1900](kb1900-late-quorum.md) |
 | A lying batcher's lane held 4,244 entries in a cut, against about 450 in an honest one. Its prompt entries kept the admission open, while gateways marked the honest lanes for their full windows | Gateways avoid a lane that is far fuller or older than the others, and do not mark a lane without credits |
-| Liars packed each repeated forward at a further coin, and 35 to 45% of the entries were duplicates | With scarce credits a forward is repeated once, and a retry takes one lane |
+| Liars packed each repeated forward at a further coin, which gave 35 to 45 duplicates for 100 payments | With scarce credits a forward is repeated once, and a retry takes one lane |
 | After a cut, the lanes of the fastest batchers stayed undecided for 5 s. By reading, slow validators pull 8 batches in a round trip, and those batchers sealed up to 40 a second | A batcher seals about 8 batches in the time of a decision, unless they are full |
 | Terminals ranked silent gateways first | [KB1901](kb1901-overload-ranks-silent-gateways-first.md) |
 | Voids and late waits | [KB1902](kb1902-voids-and-windows.md), [KB1903](kb1903-late-waits.md) |
@@ -139,9 +139,21 @@ Timelines of each second and traces of the late payments showed these loops. No 
 
 In the tester's setup the kernel's groups give the slow hosts less of their core the busier the fast ones are: 0.043 cores in the overload, against 0.054 in the control.
 
+**At 616b7e7c,** after two rules were undone (see below):
+
+| Run | Result |
+|---|---|
+| Seeds 41 to 45, which no choice used: a cut; a pause; twice the load | All 15 in time |
+| Those seeds, a cut with `mixed` liars | 3 of 5 in time. The misses have 6% late |
+| 130 validators, seeds 2, 31 and 32 | 1.0, 0.4 and 0.1% late. The first has a p99 of 2,002 ms |
+| The `--reduced` run above, with the pause from second 2 | 90,176 of 209,454 final, and up to 37,587 pending entries. A new payment was final 6.3 s after the load |
+| The real processes with 9 loops and 4,000/s | 1,265; 1,332; 1,180 |
+
+`voltra-lab promises --long` and the 20 real processes were not run, for lack of cores.
+
 **What remains.**
 
-- **Liars.** Lying batchers pack each forward at a further coin, so 13 to 38% of the entries are still duplicates, on processors without that spare capacity. Their lanes are avoided only while they lag.
+- **Liars.** Lying batchers pack each forward at a further coin, so there are still 12 to 58 duplicates for 100 payments, on processors without that spare capacity. Their lanes are avoided only while they lag.
 - **Over 128 validators.** After the cut, 8 of 104 honest hosts are 3 to 10 s behind, and a round needs most of them. Checkpoints then finalize all payments back to back, with a p99 near 2 s.
 - **Overload.** A slow host still rejected 930 requests a second, and its requests waited 15 s for their turn.
 
