@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"voltra.dev/voltra/internal/failover"
+	"voltra.dev/voltra/internal/walletstate"
 	"voltra.dev/voltra/payment"
 )
 
@@ -85,27 +86,39 @@ type batchCall struct {
 	groupCount int
 }
 
-// findFundedPayers reads the balance of each payer whose deferred debits could take longer than that read, at one round trip each.
+// findFundedPayers reads the balance of each payer whose debits can be deferred.
 func (b *batchCall) findFundedPayers() {
+	ctx, cancel := context.WithTimeout(b.ctx, walletstate.QueryTimeout)
+	defer cancel()
 	var reads errgroup.Group
 	reads.SetLimit(maxConcurrentGroups)
 	for address, payer := range b.schedule.accounts {
-		if len(payer.credits) == 0 || len(payer.debits) <= maxConcurrentGroups || !slices.ContainsFunc(payer.debits, func(debit *batchPayment) bool { return debit.signed.IsRanged() }) {
+		if len(payer.credits) == 0 || len(payer.debits) < 2 || !slices.ContainsFunc(payer.debits[1:], func(debit *batchPayment) bool { return debit.signed.IsRanged() }) {
 			continue
 		}
 		reads.Go(func() error {
-			ctx, cancel := context.WithTimeout(b.ctx, b.client.config.Timeout)
-			defer cancel()
-			account, _ := b.client.GetAccount(ctx, address) // A failure leaves a balance of 0.
+			balance := b.client.readLeastBalance(ctx, address)
 			payer.defersNothing = !slices.ContainsFunc(payer.debits, func(debit *batchPayment) bool {
-				isUnfunded := debit.signed.Amount > account.Balance
-				account.Balance -= debit.signed.Amount
+				isUnfunded := debit.signed.Amount > balance
+				balance -= debit.signed.Amount
 				return isUnfunded
 			})
 			return nil
 		})
 	}
 	_ = reads.Wait() // No read returns an error.
+}
+
+// readLeastBalance returns the lower one of the claimed present balance and that of a recent checkpoint, or 0. It waits for no checkpoint.
+func (c *Client) readLeastBalance(ctx context.Context, address payment.Address) uint64 {
+	claimed, err := c.GetUnverifiedAccount(ctx, address)
+	if err != nil || c.config.TrustGateways {
+		return claimed.Balance
+	}
+	if certified, err := c.GetCertifiedAccount(ctx, address, 0); err == nil && certified.hasCurrentCheckpoint {
+		return min(claimed.Balance, certified.Balance)
+	}
+	return 0
 }
 
 // dispatchGroups returns once each payment is settled.

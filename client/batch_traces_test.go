@@ -269,3 +269,12 @@ func TestRangedPaymentOvertakesNoneBehindAnUnknownCredit(t *testing.T) {
 		require.Empty(t, ledger.outcomes)
 	})
 }
+
+// KB2019
+func TestFundedRangedPaymentsWaitForNoCreditBehindAGap(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		credit, _ := payerKey.Sign(f.GetID(), payment.Payment{Sequence: 1, Payee: payment.NewKey([32]byte{2}).GetAddress(), Amount: 500, ExpiresAt: 4e9})
+		results := f.submitToLedger(t, []BatchEntry{{&credit, ExpectAnySale()}, f.signRangedEntry(2, 3, 1, 0), f.signRangedEntry(2, 3, 1, 1)})
+		require.NoError(t, errors.Join(results[1].Err, results[2].Err))
+	})
+}

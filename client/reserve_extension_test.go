@@ -85,3 +85,10 @@ func TestSmallFaresDoNotDelayTheOneThatCreatesTheOperator(t *testing.T) {
 		require.EqualValues(t, 10*len(fares)+minFirstDeposit, f.readRevenue())
 	})
 }
+
+// KB2181
+func TestCopyKeepsItsPendingLockForAConfirmedMove(t *testing.T) {
+	state := reserveState{Seal: "original", Lock: &pendingLock{Deadline: uint64(time.Now().Add(testTerm).Unix())}}
+	require.True(t, state.applySeal("copy"))
+	require.True(t, state.isReadOnly)
+}

@@ -45,7 +45,7 @@ type reserveState struct {
 	// Vouchers holds all that have not expired by Checkpoint.
 	Vouchers  []voucherRecord  `json:"vouchers"`
 	Registers []registerRecord `json:"registers"`
-	// isReadOnly marks a copy before its stored deadline. It is not written, so that ReserveFile.ConfirmMove still finds its lock.
+	// isReadOnly marks a copy before its stored deadline, or that of Lock. It is not written, so that ReserveFile.ConfirmMove still finds its lock.
 	isReadOnly bool
 }
 
@@ -278,7 +278,7 @@ func (s *reserveState) stopSigning() {
 // applySeal stops the signing of a copy, because its original can have signed further vouchers.
 func (s *reserveState) applySeal(actual statefile.Seal) (isCopy bool) {
 	if isCopy = s.Seal != "" && s.Seal != actual; isCopy {
-		s.isReadOnly = int64(s.Deadline) > time.Now().Unix()
+		s.isReadOnly = int64(s.Deadline) > time.Now().Unix() || s.Lock != nil && int64(s.Lock.Deadline) > time.Now().Unix()
 		s.stopSigning()
 	}
 	return isCopy

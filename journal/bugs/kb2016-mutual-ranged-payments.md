@@ -4,8 +4,8 @@
 
 **Cause.** Each waited for the credit before it, although its payer needed none.
 
-**Fix.** Both SDKs first read the proven balance of a payer with credits and over 32 debits. If it covers all of them, none waits.
+**Fix.** Both SDKs first [read the balance](kb2019-balance-read-delays-a-batch.md) of a payer whose debits can be deferred. If it covers all of them, none waits.
 
-**Cost.** That read, which can take 6 s after a payment of the account. Payments that do need each other's credits still take one round trip for each turn.
+**Cost.** Payments that do need each other's credits still take one round trip for each turn.
 
 **Tests.** `TestRangedPaymentsThatNeedNoCreditShareTheirRequests`, and the test of KB2016 in `batch_traces.test.js`.

@@ -12,3 +12,5 @@
 **Cost.** A move takes that step. The owner's statement is not checked.
 
 **Test.** `TestMovedReserveFileSignsAfterAConfirmation`.
+
+A model tester then showed that a copy with a pending lock was still written, which erased that lock. It is now read-only until that deadline too: `TestCopyKeepsItsPendingLockForAConfirmedMove`.

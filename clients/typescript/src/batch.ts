@@ -2,7 +2,7 @@
 import { type Answer, Attempt } from "./attempt.js";
 import { BatchSchedule, type ScheduledPayment } from "./batch_schedule.js";
 import { OutcomeUnknownError } from "./errors.js";
-import { BATCH_PATH, type JsonResponse, MAX_BATCH_LINES, checkTimeout, waitMillis } from "./http.js";
+import { BATCH_PATH, type JsonResponse, MAX_BATCH_LINES, checkTimeout, runWithTimeout, waitMillis } from "./http.js";
 import { type Sale, type SignedPayment, checkSale, computePaymentId, formatPayment } from "./payment.js";
 import { checkStart } from "./sale_start.js";
 import { MAX_SMALL_VALIDATOR_COUNT } from "./slow_link.js";
@@ -14,6 +14,8 @@ export type BatchOptions = Pick<SubmitOptions, "timeoutMillis" | "signal">;
 
 /** The longest proofs of this many payments of a large network fit one response. */
 const LARGE_PROOF_GROUP_SIZE = 16;
+/** That of a wallet's queries. */
+const BALANCE_TIMEOUT_MILLIS = 2000;
 const MAX_CONCURRENT_GROUPS = 32;
 /** The Retry-After of an overload that has lasted for a second. */
 const MAX_RESUME_DELAY_MILLIS = 500;
@@ -27,7 +29,7 @@ interface Member extends ScheduledPayment {
   result?: Promise<Result>;
 }
 
-export async function submitBatch(context: SubmissionContext, entries: readonly BatchEntry[], options: BatchOptions, readBalance: (address: string) => Promise<bigint>): Promise<PromiseSettledResult<Result>[]> {
+export async function submitBatch(context: SubmissionContext, entries: readonly BatchEntry[], options: BatchOptions, readBalance: (address: string, signal: AbortSignal) => Promise<bigint>): Promise<PromiseSettledResult<Result>[]> {
   checkTimeout(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS);
   const listed: (Member | { reason: unknown })[] = [];
   for (const { signed, sale, start } of entries) {
@@ -41,7 +43,7 @@ export async function submitBatch(context: SubmissionContext, entries: readonly 
     }
   }
   const call = new BatchCall(context, listed.filter((member) => "signed" in member), options);
-  await call.schedule.findFundedPayers(MAX_CONCURRENT_GROUPS, readBalance);
+  await runWithTimeout(BALANCE_TIMEOUT_MILLIS, options.signal, (signal) => call.schedule.findFundedPayers(MAX_CONCURRENT_GROUPS, (address) => readBalance(address, signal)));
   await call.dispatchGroups();
   return Promise.allSettled(listed.map((member) => ("signed" in member ? member.result! : Promise.reject(member.reason))));
 }

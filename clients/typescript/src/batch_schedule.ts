@@ -102,9 +102,9 @@ export class BatchSchedule<T extends ScheduledPayment> {
     return this.#holdIfBlocked(next);
   }
 
-  /** Reads the balance of each payer with over maxCount debits that can be deferred, maxCount at a time. */
+  /** Reads the balance of each payer whose debits can be deferred, maxCount at a time. */
   async findFundedPayers(maxCount: number, readBalance: (address: string) => Promise<bigint>): Promise<void> {
-    const payers = [...this.#accounts].filter(([, { credits, debits }]) => credits.length > 0 && debits.length > maxCount && debits.some(({ signed }) => signed.ranged)).values();
+    const payers = [...this.#accounts].filter(([, { credits, debits }]) => credits.length > 0 && debits.slice(0, -1).some(({ signed }) => signed.ranged)).values();
     await Promise.all(Array.from({ length: maxCount }, async () => {
       for (const [address, payer] of payers) payer.defersNothing = payer.debits.reduce((sum, { signed }) => sum + signed.amount, 0n) <= (await readBalance(address).catch(() => 0n));
     }));

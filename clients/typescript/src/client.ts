@@ -114,7 +114,15 @@ export class Client {
    * An unfunded payment is refused only once the entries that pay its payer have their results; of two that wait for each other, the first is.
    */
   submitBatch(entries: readonly BatchEntry[], options: BatchOptions = {}): Promise<PromiseSettledResult<Result>[]> {
-    return submitBatch(this.#context, entries, options, async (address) => (await this.getAccount(address, options.timeoutMillis)).balance);
+    return submitBatch(this.#context, entries, options, (address, signal) => this.#readLeastBalance(address, signal));
+  }
+
+  /** Returns the lower one of the claimed present balance and that of a recent checkpoint, or 0. It waits for no checkpoint. */
+  async #readLeastBalance(address: string, signal: AbortSignal): Promise<bigint> {
+    const { balance } = await this.getUnverifiedAccount(address, { signal });
+    if (this.#context.trustGateways) return balance;
+    const certified = await this.getCertifiedAccount(address, { signal });
+    return !certified.hasCurrentCheckpoint ? 0n : certified.balance < balance ? certified.balance : balance;
   }
 
   /**

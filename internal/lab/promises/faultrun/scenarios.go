@@ -158,7 +158,7 @@ func (r *run) interruptBatchers(interrupt interruption) {
 }
 
 // interruptLeaders takes out the leader of each of several successive checkpoints, at a random phase of it.
-// The latency promise applies until a fifth is down.
+// The latency promise applies until shortly before a fifth is down.
 func (r *run) interruptLeaders(interrupt interruption) {
 	for range 2 {
 		var down []int

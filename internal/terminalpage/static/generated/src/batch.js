@@ -1,12 +1,13 @@
 import { Attempt } from "./attempt.js";
 import { BatchSchedule } from "./batch_schedule.js";
 import { OutcomeUnknownError } from "./errors.js";
-import { BATCH_PATH, MAX_BATCH_LINES, checkTimeout, waitMillis } from "./http.js";
+import { BATCH_PATH, MAX_BATCH_LINES, checkTimeout, runWithTimeout, waitMillis } from "./http.js";
 import { checkSale, computePaymentId, formatPayment } from "./payment.js";
 import { checkStart } from "./sale_start.js";
 import { MAX_SMALL_VALIDATOR_COUNT } from "./slow_link.js";
 import { DEFAULT_TIMEOUT_MILLIS, Submission, classifyException, classifyStatus } from "./submission.js";
 const LARGE_PROOF_GROUP_SIZE = 16;
+const BALANCE_TIMEOUT_MILLIS = 2000;
 const MAX_CONCURRENT_GROUPS = 32;
 const MAX_RESUME_DELAY_MILLIS = 500;
 const GAP_CODE = "earlier_payment_pending";
@@ -26,7 +27,7 @@ export async function submitBatch(context, entries, options, readBalance) {
         }
     }
     const call = new BatchCall(context, listed.filter((member) => "signed" in member), options);
-    await call.schedule.findFundedPayers(MAX_CONCURRENT_GROUPS, readBalance);
+    await runWithTimeout(BALANCE_TIMEOUT_MILLIS, options.signal, (signal) => call.schedule.findFundedPayers(MAX_CONCURRENT_GROUPS, (address) => readBalance(address, signal)));
     await call.dispatchGroups();
     return Promise.allSettled(listed.map((member) => ("signed" in member ? member.result : Promise.reject(member.reason))));
 }

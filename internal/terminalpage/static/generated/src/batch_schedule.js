@@ -60,7 +60,7 @@ export class BatchSchedule {
         return this.#holdIfBlocked(next);
     }
     async findFundedPayers(maxCount, readBalance) {
-        const payers = [...this.#accounts].filter(([, { credits, debits }]) => credits.length > 0 && debits.length > maxCount && debits.some(({ signed }) => signed.ranged)).values();
+        const payers = [...this.#accounts].filter(([, { credits, debits }]) => credits.length > 0 && debits.slice(0, -1).some(({ signed }) => signed.ranged)).values();
         await Promise.all(Array.from({ length: maxCount }, async () => {
             for (const [address, payer] of payers)
                 payer.defersNothing = payer.debits.reduce((sum, { signed }) => sum + signed.amount, 0n) <= (await readBalance(address).catch(() => 0n));

@@ -66,7 +66,14 @@ export class Client {
         return runCertifiedCall(this.#context, { timeoutMillis, signal }, (call) => captureFares(call, depot, fares));
     }
     submitBatch(entries, options = {}) {
-        return submitBatch(this.#context, entries, options, async (address) => (await this.getAccount(address, options.timeoutMillis)).balance);
+        return submitBatch(this.#context, entries, options, (address, signal) => this.#readLeastBalance(address, signal));
+    }
+    async #readLeastBalance(address, signal) {
+        const { balance } = await this.getUnverifiedAccount(address, { signal });
+        if (this.#context.trustGateways)
+            return balance;
+        const certified = await this.getCertifiedAccount(address, { signal });
+        return !certified.hasCurrentCheckpoint ? 0n : certified.balance < balance ? certified.balance : balance;
     }
     async cancelPayment(signed, authority, options = {}) {
         if ("sale" in options)
