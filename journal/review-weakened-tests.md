@@ -7,7 +7,7 @@ A model that had not written these changes restored each original assertion, or 
 | Test | The original assertion today | Verdict |
 |---|---|---|
 | Lane shedding | It starts three ticks later, as [the limits](../docs/reference/limits.md) say. No promise has the old time | `TestLoadSheddingStartsAtTheDocumentedTime` pins that tick with literals. `TestOverdueTimeOfFullLanesDoesNotFollowTheMeasuredDelay` had a window of four ticks, and has one again. In `TestEntryFreesItsShareOfTheLimit`, the time is only the setup |
-| The unread HTTP/2 burst | Fails: at 3 s the admitted requests hold the client's share. They wait for their bodies until the documented 10 s | The old time was that of a memory for rejections, which no longer exists. The test now bounds all three counters at 3 s, and requires zero at 10 s instead of 11 s |
+| The unread HTTP/2 burst | Fails: at 3 s the admitted requests hold the client's share. They wait for their bodies until the documented 10 s | The old time was that of a memory for rejections, which no longer exists. The test now requires exactly that share at 3 s, and zero at 10 s instead of 11 s. New bounds on the other two counters at 3 s were removed again, because they depend on the schedule: one failed in 4 of 60 runs with the race detector |
 | `TestGatewayReplacesFaultyAggregators` | Fails: a forger whose answer always follows an honest one is never verified, and was still asked for the sixth batch. It delayed none | Restored without its exception. The test drops the honest answers of one round, so that the forger matters once |
 | `TestClassesYieldToOtherTrafficInTheOrderOfPriority` | Passes at 10 s. By 20 s, the rates rise in a standing queue that counts as noise, as documented | Restored. A second case has 250 ms more, and lasts 30 s |
 | `TestServerDividesItsRateEquallyAmongThePeers` | The rates of 4 and 8 MiB/s are gone, and the documented one is 12 MiB/s | It took that from the product's constant, and now has the literal. The tolerance is the original one |

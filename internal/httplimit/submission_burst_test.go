@@ -60,8 +60,6 @@ func TestBurstBeyondTheMemoryForRequestsClosesAConnectionThatIsNotRead(t *testin
 		go server.connectUnreadClient(1, 1<<16).writeRequests("POST", submitPath, h2server.MaxStreamCount)
 		time.Sleep(3 * abortTimeout)
 		require.Equal(t, testMemoryBytes/2, f.paymentMemory.GetTotal(), "the client's share")
-		require.Less(t, f.headerMemory.GetTotal(), 2*64<<10, "no second header block")
-		require.Less(t, f.GetClientMemoryBytes(), testMemoryBytes/2+512<<10, "the client's share and the buffers of its connection")
 		require.Less(t, runtime.NumGoroutine(), testMemoryBytes/baseRequestBytes, "the rejections must not wait in handlers")
 		time.Sleep(7 * time.Second) // The admitted requests wait for their bodies until the documented 10 s.
 		synctest.Wait()
