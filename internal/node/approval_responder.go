@@ -1,19 +1,29 @@
 package node
 
 import (
+	"slices"
 	"sync"
+	"time"
 
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/transport"
 )
 
+// The announcement of an exit is a datagram, so it is repeated. The last interval lets it leave before the transport closes.
+const exitAnnouncementCount, exitAnnouncementInterval = 3, 50 * time.Millisecond
+
 // approvalResponder withholds approvals while a validator runs no replica. Validators with lost votes
 // would otherwise take it for offline, and replace its checkpoints (R16). The zero value does nothing.
 type approvalResponder struct {
-	transport *transport.Endpoint
-	stopping  chan struct{}
-	reader    sync.WaitGroup
+	transport interface {
+		Send([]protocol.Message)
+		Receive() <-chan []transport.Received
+	}
+	stopping chan struct{}
+	reader   sync.WaitGroup
+	// deniedRequests holds the last request of each peer that has been denied since a replica last ran.
+	deniedRequests map[protocol.ValidatorIndex][]byte
 }
 
 // startReading consumes the inbound messages until stopReading.
@@ -45,6 +55,26 @@ func (r *approvalResponder) answerRequests(batch []transport.Received) {
 	for _, received := range batch {
 		if answer := recovery.WithholdApproval(received.Payload); answer != nil && r.transport != nil {
 			r.transport.Send([]protocol.Message{{To: []protocol.ValidatorIndex{received.From}, Payload: answer}})
+			r.deniedRequests[received.From] = slices.Clone(received.Payload)
 		}
+	}
+}
+
+// yieldToReplica is stopReading for a replica, whose answers replace the denials.
+func (r *approvalResponder) yieldToReplica() {
+	r.stopReading()
+	clear(r.deniedRequests)
+}
+
+// announceExit is the last stopReading. Without it, the denials would outlast the process.
+func (r *approvalResponder) announceExit() {
+	r.stopReading()
+	var messages []protocol.Message
+	for peer, request := range r.deniedRequests {
+		messages = append(messages, protocol.Message{To: []protocol.ValidatorIndex{peer}, Payload: recovery.AnnounceExit(request)})
+	}
+	for count := 0; count < exitAnnouncementCount && len(messages) > 0; count++ {
+		r.transport.Send(messages)
+		time.Sleep(exitAnnouncementInterval)
 	}
 }

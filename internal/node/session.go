@@ -44,9 +44,9 @@ type session struct {
 // runSessions runs one session, and another after each state sync or restore from the archive.
 func (n *node) runSessions(ctx context.Context) (err error) {
 	configuration := n.options.Config
-	n.approvals.transport = n.transport
+	n.approvals.transport, n.approvals.deniedRequests = n.transport, map[protocol.ValidatorIndex][]byte{}
 	n.approvals.startReading()
-	defer n.approvals.stopReading()
+	defer n.approvals.announceExit()
 	closeRegister, err := n.openGuard()
 	if err != nil {
 		return err
@@ -145,7 +145,7 @@ func (s *session) runReplica(ctx context.Context, recovery *storage.Recovery) er
 
 		hasPartialSample: !n.Membership.GetLatest().Parameters.IsSampleComplete(),
 	}
-	n.approvals.stopReading()
+	n.approvals.yieldToReplica()
 	if err = loop.run(ctx); errors.Is(err, errNeedsSnapshot) {
 		n.syncingDisk.recordStatus(s.machine.GetStatus(), n.Membership)
 	}

@@ -3,6 +3,8 @@ package recovery
 import (
 	"fmt"
 	"math"
+
+	"voltra.dev/voltra/internal/protocol"
 )
 
 // R16. A validator's archive can outlast its data directory. The host restores the archived checkpoints, so no recovery may form others.
@@ -41,13 +43,23 @@ func (m *Machine) describeArchiveWait() string {
 	return description + `; see "Restore from an archive" in docs/operations.md`
 }
 
+// withheldHash marks the answer of a host that runs no replica. It is the hash of no proposal, so wire version 9 reads a plain denial.
+var withheldHash = protocol.Hash{0: 1, 31: 0xff}
+
 // WithholdApproval returns the answer of a validator that runs no replica, or nil unless message requests an approval.
 func WithholdApproval(message []byte) []byte {
 	epoch, isValid := decodeApprovalRequest(message)
 	if !isValid {
 		return nil
 	}
-	return encodeApproval(epoch, Approval{IsRequired: true})
+	return encodeApproval(epoch, Approval{IsRequired: true, ProposalHash: withheldHash})
+}
+
+// AnnounceExit returns the last answer of a process that has answered request with WithholdApproval.
+// A requester that skips offline validators then skips this one too, unless a replica has given a binding answer.
+func AnnounceExit(request []byte) []byte {
+	epoch, _ := decodeApprovalRequest(request)
+	return encodeApproval(epoch, Approval{IsRequired: true, CanExpire: true})
 }
 
 // WaiveApproval returns the answer of a validator whose state ends with lastKnownEpoch, or nil unless message requests an approval for a later epoch.

@@ -12,17 +12,50 @@ import (
 	"voltra.dev/voltra/internal/wire"
 )
 
-// The operator has accepted the loss of what offline validators hold. Validator 4 answers once while it loads, and exits.
-func TestDenialOfAnExitedProcessEnds(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB1441", `validators \[4\], which can hold final payments`) {
-		return
-	}
-	const epoch = testStartNumber + 1
-	f := newFixture(t, 5, Config{IsVouched: true, HasLostVotes: true})
+const deniedEpoch = testStartNumber + 1
+
+// checkApprovalsAfterSilence delivers answers from validator 4, which then falls silent. The other validators need give no approval.
+func checkApprovalsAfterSilence(t *testing.T, awaitsOffline bool, silence time.Duration, answers ...[]byte) error {
+	f := newFixture(t, 5, Config{IsVouched: true, HasLostVotes: true, AwaitsOffline: awaitsOffline})
 	for peer := range protocol.ValidatorIndex(3) {
-		f.HandleMessage(f.now, peer+1, encodeApproval(epoch, Approval{}))
+		f.HandleMessage(f.now, peer+1, encodeApproval(deniedEpoch, Approval{}))
 	}
-	f.HandleMessage(f.now, 4, WithholdApproval(wire.NewMessage(checkpoint.KindApprovalRequest, epoch)))
-	f.now = f.now.Add(time.Hour)
-	require.NoError(t, f.CheckApprovals(&checkpoint.Proposal{Epoch: epoch, Hash: protocol.Hash{1}}))
+	for _, answer := range answers {
+		f.HandleMessage(f.now, 4, answer)
+	}
+	f.now = f.now.Add(silence)
+	return f.CheckApprovals(&checkpoint.Proposal{Epoch: deniedEpoch, Hash: protocol.Hash{1}})
+}
+
+// The operator has accepted the loss of what offline validators hold. Validator 4 answers once while it loads, and is killed.
+func TestDenialOfAnExitedProcessEnds(t *testing.T) {
+	if !knownbug.ExpectFailure(t, "KB1441", `validators \[4\], which can hold final payments`) {
+		require.NoError(t, checkApprovalsAfterSilence(t, false, time.Hour, WithholdApproval(wire.NewMessage(checkpoint.KindApprovalRequest, deniedEpoch))))
+	}
+}
+
+// KB1441
+func TestAnnouncedExitEndsOnlyTheDenialOfAHost(t *testing.T) {
+	request := wire.NewMessage(checkpoint.KindApprovalRequest, deniedEpoch)
+	denial, exit := WithholdApproval(request), AnnounceExit(request)
+	veto, waiver := encodeApproval(deniedEpoch, Approval{IsRequired: true}), encodeApproval(deniedEpoch, Approval{})
+	otherApproval := encodeApproval(deniedEpoch, Approval{IsRequired: true, ProposalHash: protocol.Hash{2}})
+	for name, test := range map[string]struct {
+		answers   [][]byte
+		isSkipped bool
+	}{
+		"exit while loading":                    {[][]byte{denial, exit}, true},
+		"exit of a validator without payments":  {[][]byte{waiver, denial, exit}, true},
+		"second start":                          {[][]byte{denial, exit, denial}, false},
+		"exit of a survivor":                    {[][]byte{denial, veto, denial, exit, exit}, false},
+		"two failed starts of a survivor":       {[][]byte{veto, denial, exit, denial, exit}, false},
+		"exit after approving another proposal": {[][]byte{otherApproval, denial, exit}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			err := checkApprovalsAfterSilence(t, false, StalledNetworkTimeout, test.answers...)
+			require.Equal(t, test.isSkipped, err == nil, "error: %v", err)
+			require.Error(t, checkApprovalsAfterSilence(t, false, StalledNetworkTimeout-time.Millisecond, test.answers...), "before the timeout")
+			require.Error(t, checkApprovalsAfterSilence(t, true, time.Hour, test.answers...), "without --skip-offline")
+		})
+	}
 }

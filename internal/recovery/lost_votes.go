@@ -15,7 +15,7 @@ import (
 // So each signs a prepare vote only with the *approval* of every running validator that holds a lock or a final payment.
 //
 //	approval request: epoch
-//	approval:         epoch, is required, can expire, the hash of the approved proposal or zero
+//	approval:         epoch, is required, can expire, the hash of the approved proposal, zero, or withheldHash
 const (
 	// The interval between requests to a validator whose approval is missing grows with the validator count.
 	baseApprovalInterval, approvalIntervalPerValidator = 100 * time.Millisecond, 400 * time.Microsecond
@@ -40,6 +40,8 @@ type Approval struct {
 	IsRequired, CanExpire bool
 	receivedAt            time.Time
 	ProposalHash          protocol.Hash
+	// isBinding means that the last answer of the validator's replica, as opposed to its host, was required and could not expire.
+	isBinding bool
 }
 
 // Review is this validator's judgment of the latest proposal, for the validators that need approvals.
@@ -163,8 +165,12 @@ func (m *Machine) handleApproval(now time.Time, from protocol.ValidatorIndex, me
 	if reader.Finish() != nil || !m.hasLostVotes() || epoch != m.getClosingEpoch() {
 		return
 	}
-	if previous := state.approvals[from]; previous.IsRequired && !previous.CanExpire && answer.ProposalHash == (protocol.Hash{}) {
-		answer.CanExpire = false // A restart makes a stale validator forget its veto.
+	wasBinding := state.approvals[from].isBinding
+	if wasBinding && answer.ProposalHash == (protocol.Hash{}) {
+		answer.CanExpire = false // A restart makes a stale validator forget its veto, and an exit withdraws none.
+	}
+	if answer.isBinding = answer.IsRequired && !answer.CanExpire; answer.ProposalHash == withheldHash {
+		answer.isBinding = wasBinding
 	}
 	if state.approvals[from] = answer; state.quorumTime.IsZero() && len(state.approvals) >= m.parameters.Quorum {
 		state.quorumTime = now
@@ -190,7 +196,8 @@ func (m *Machine) OmitsStatuses(now, appliedAt time.Time) bool {
 func (m *Machine) canExpire(answer Approval) bool { return answer.CanExpire && !m.config.AwaitsOffline }
 
 // CheckApprovals returns an error if a prepare vote for proposal lacks an approval.
-// It skips a validator only without Config.AwaitsOffline, and if that has never answered this start, or is stale and has no veto. One that falls silent can be paused or restarting.
+// It skips a validator only without Config.AwaitsOffline, and if that has never answered this start, is stale and has no veto, or has announced its exit
+// without a binding answer. One that falls silent can be paused or restarting.
 func (m *Machine) CheckApprovals(proposal *checkpoint.Proposal) error {
 	state := &m.lostVotes
 	if !m.hasLostVotes() {
