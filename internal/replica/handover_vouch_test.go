@@ -43,3 +43,20 @@ func TestRetiredKeyWaivesNoApprovalThatItsStateCanContradict(t *testing.T) {
 	require.False(t, isWaived(lastVotedEpoch+2))
 	require.True(t, isWaived(lastVotedEpoch+3))
 }
+
+// KB2241
+func TestMembersCatchUpFromTheOnlyDiskOfARetiringKey(t *testing.T) {
+	runWithHandoverNetworks(t, func(*supervisedNetwork) {}, func(t *testing.T, n *supervisedNetwork) {
+		survivingNumber := n.boundary - 3
+		n.runUntil("a checkpoint of the old key", func() bool { return n.hosts[oldKeyID].GetStatus().Checkpoint >= survivingNumber })
+		n.queue = nil
+		for index := range n.hosts {
+			if index != oldKeyID {
+				n.eraseHost(index)
+			}
+		}
+		end := n.now.Add(resumptionTimeout)
+		n.runUntil("a catch-up or its timeout", func() bool { return n.hosts[0].GetStatus().Checkpoint >= survivingNumber || n.now.After(end) })
+		require.GreaterOrEqual(t, n.hosts[0].GetStatus().Checkpoint, survivingNumber, "checkpoint of an erased member")
+	})
+}

@@ -122,8 +122,9 @@ func (s *Supervisor) handleObserverMessage(from protocol.ValidatorIndex, message
 }
 
 // canObserverServe is false after a conflict (R16), and for an old key until its handover, because the peers still take that for its seat (R20).
+// In a stalled network such a key serves, because the last checkpoints can be on its disk alone.
 func (s *Supervisor) canObserverServe() bool {
-	return !s.hasConflict() && !s.isHandingOver()
+	return !s.hasConflict() && (!s.isHandingOver() || s.observer.downloader.GetHighestCertificate().IsSuccessorOverdue(s.now))
 }
 
 func (s *Supervisor) isHandingOver() bool {

@@ -71,11 +71,9 @@ func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []
 	if reader.Finish() != nil {
 		return
 	}
-	if int(from) >= len(r.peers) { // An observer can be an old key, whose stale test must not count this reply.
-		r.sendProgress(encodeUncountedProgress(nonce, r.downloader.GetHighestNumber(), r.header.Number), from)
+	if r.sendProgress(nonce, from); int(from) >= len(r.peers) {
 		return
 	}
-	r.sendProgress(r.recovery.BuildProgress(from, nonce).Encode(), from)
 	if peer := &r.peers[from]; peer.nonce != nonce {
 		peer.nonce = nonce
 		r.reads.RecordRestart(from)
@@ -84,9 +82,14 @@ func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []
 	}
 }
 
-func (r *Replica) sendProgress(message []byte, requester protocol.ValidatorIndex) {
-	if !r.isRetiring() {
-		r.output.Send(message, requester)
+// sendProgress gives an observer a reply that no stale test counts, because it can be an old key.
+// A retiring key gives only that reply, and only in a stalled network, whose last checkpoints can be on its disk alone.
+func (r *Replica) sendProgress(nonce uint64, requester protocol.ValidatorIndex) {
+	switch {
+	case !r.isRetiring() && int(requester) < len(r.peers):
+		r.output.Send(r.recovery.BuildProgress(requester, nonce).Encode(), requester)
+	case !r.isRetiring() || r.downloader.GetHighestCertificate().IsSuccessorOverdue(r.now):
+		r.output.Send(encodeUncountedProgress(nonce, r.downloader.GetHighestNumber(), r.header.Number), requester)
 	}
 }
 
