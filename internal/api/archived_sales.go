@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"time"
 
 	"voltra.dev/voltra/internal/archive"
@@ -10,12 +11,14 @@ import (
 
 // listArchivedMatches returns the unexpired payments of awaited among the first maxCandidateCount archived ones with its reference.
 // An expired one needs the payee's authorization. A validator without an available archive has none.
-func (s *Server) listArchivedMatches(awaited sale, input *saleInput) (matches []payment.Payment) {
+func (s *Server) listArchivedMatches(now time.Time, awaited sale, input *saleInput) (matches []payment.Payment) {
 	_, _ = queryArchive(s, func(served *archive.Archive) (none struct{}, err error) {
-		remainingCount, nowMillis := maxCandidateCount, uint64(time.Now().UnixMilli())
+		remainingCount, nowMillis := maxCandidateCount, uint64(now.UnixMilli())
 		for _, covered := range served.GetCoverage().Ranges {
 			page, err := served.ListPayments(archive.Query{Address: awaited.payee, Period: covered, Reference: &awaited.reference, Limit: remainingCount})
-			if err != nil {
+			if errors.Is(err, archive.ErrUncompared) {
+				continue // Each range is compared by itself.
+			} else if err != nil {
 				return none, err
 			}
 			for _, entry := range page.Payments {

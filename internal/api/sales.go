@@ -131,7 +131,7 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 		return nil, failure
 	}
 	if len(s.sales.getMatches(wait).final) == 0 {
-		query.addMatches(nil, s.listArchivedMatches(query.sale, input))
+		query.addMatches(nil, s.listArchivedMatches(time.Now(), query.sale, input))
 	}
 	query.awaitPayments(ctx, wait, anyAmountWait)
 	response := payment.SaleResponse{Payments: []payment.SalePayment{}}
