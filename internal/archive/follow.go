@@ -116,11 +116,12 @@ func (a *Archive) advanceState(source Source) (hasAdvanced bool, err error) {
 		}
 		return true, a.applyCheckpoint(current.keys, verified)
 	}
-	return a.startSpan(source, last+1)
+	return a.startSpan(source, current.keys)
 }
 
-// startSpan starts at the oldest snapshot, from minNumber on, whose next checkpoint source has or will have.
-func (a *Archive) startSpan(source Source, minNumber uint64) (isStarted bool, err error) {
+// startSpan starts at the oldest snapshot after archived whose next checkpoint source has or will have.
+func (a *Archive) startSpan(source Source, archived *ledger.State) (isStarted bool, err error) {
+	minNumber := archived.GetHeader().Number + 1
 	for _, number := range source.ListImages() {
 		descriptor, isStored := source.ReadImageDescriptor(number)
 		if number < minNumber || !isStored {
@@ -135,6 +136,9 @@ func (a *Archive) startSpan(source Source, minNumber uint64) (isStarted bool, er
 		if err != nil {
 			a.options.Logger.Warn("the archive cannot start from an image", "checkpoint", number, "error", err)
 			continue
+		}
+		if err := a.compareAcrossGap(archived, state); err != nil {
+			return false, err
 		}
 		if err := a.changeFiles.RepairFiles(); err != nil {
 			return false, err

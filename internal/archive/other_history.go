@@ -74,7 +74,20 @@ func (a *Archive) compareRoot(number uint64, certifiedRoot [32]byte) error {
 	if err != nil || manifest.GetHeader().ComputeRoot() == certifiedRoot {
 		return err
 	}
-	err = fmt.Errorf("its snapshot %d has the root %x, expected %x: %w", number, manifest.GetHeader().ComputeRoot(), certifiedRoot, errOtherHistory)
+	return a.recordOtherHistory(fmt.Errorf("its snapshot %d has the root %x, expected %x", number, manifest.GetHeader().ComputeRoot(), certifiedRoot))
+}
+
+// compareAcrossGap stops the archive, also for later starts, if the accounts of its last snapshot contradict those of the validator's later image.
+// No root links the two, and the peers can have pruned the checkpoints between them.
+func (a *Archive) compareAcrossGap(archived, image *ledger.State) error {
+	if err := archived.CheckSuccessor(image); err != nil {
+		return a.recordOtherHistory(fmt.Errorf("from its snapshot %d to the validator's snapshot %d, %w", archived.GetHeader().Number, image.GetHeader().Number, err))
+	}
+	return nil
+}
+
+func (a *Archive) recordOtherHistory(evidence error) error {
+	err := fmt.Errorf("%w: %w", evidence, errOtherHistory)
 	if writeErr := disk.WriteFile(a.files, a.files.PathJoin(a.options.Directory, otherHistoryFileName), fmt.Appendln(nil, err)); writeErr != nil {
 		err = errors.Join(err, writeErr)
 	}

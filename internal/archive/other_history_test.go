@@ -102,12 +102,18 @@ func (silentPeers) FetchCheckpoint(context.Context, uint64, int, func([]byte) bo
 
 func (silentPeers) CountReplies() int { return 0 }
 
+// newConcealedFork returns 6 checkpoints that leave the chain of newPrunedSource after the third. Their one payer has paid more often by image 8 of that.
+func newConcealedFork(t *testing.T) *storagetest.Chain {
+	fork := newSmallChain(t, 3)
+	for range 3 {
+		fork.AppendPayments(t, fork.State.GetKey(1), 1)
+	}
+	return fork
+}
+
 // KB175: the archive ends at checkpoint 6, and its validator starts at image 8.
 func TestHistoryBeforeTheValidatorsHeadersIsComparedWithPeers(t *testing.T) {
-	source, discarded := newPrunedSource(t), newSmallChain(t, 3)
-	for discarded.Reseed(7); discarded.State.GetHeader().Number < 6; {
-		discarded.AppendCheckpoint(t)
-	}
+	source, discarded := newPrunedSource(t), newConcealedFork(t)
 	holders := peerFunc((&chainSource{chain: source.chain, storedNumber: 12}).ReadCheckpoint)
 	prunedPeers := peerFunc(source.ReadCheckpoint)
 	for name, test := range map[string]struct {
