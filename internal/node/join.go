@@ -34,6 +34,8 @@ const (
 	maxHintLookupCount        = 16
 	// startupJoinTimeout limits the delay of a start, because no join URL need be running after an outage.
 	startupJoinTimeout = 2 * time.Second
+	// maxJoinRetryInterval limits the time between two requests to a join URL that has not answered since the start.
+	maxJoinRetryInterval = 30 * time.Second
 )
 
 func savePeerList(configuration *config.Config, list *api.PeerList) error {
@@ -86,18 +88,34 @@ func fetchMembership(ctx context.Context, configuration *config.Config, history 
 
 // fetchLaterChanges asks all of transport.join_urls before the first session. A validator with a later change signs nothing
 // of the earlier configuration, whose leaked keys can be the only peers that it hears.
+// It returns after startupJoinTimeout at the latest. Each URL that has not answered is then asked again until it does, or ctx ends.
 func fetchLaterChanges(ctx context.Context, configuration *config.Config, history *membership.History, logger *slog.Logger) {
-	ctx, cancel := context.WithTimeout(ctx, startupJoinTimeout)
-	defer cancel()
-	var requests sync.WaitGroup
-	for _, url := range configuration.Transport.JoinURLs {
-		requests.Go(func() {
-			if _, err := fetchMembershipFrom(ctx, url, configuration, history); err != nil {
+	urls := configuration.Transport.JoinURLs
+	firstResults := make(chan struct{}, len(urls))
+	for _, url := range urls {
+		go func() {
+			_, err := fetchMembershipFrom(ctx, url, configuration, history)
+			if firstResults <- struct{}{}; err != nil {
 				logger.Info("starting without an answer from one of transport.join_urls", "url", url, "cause", err)
 			}
-		})
+			for delay := joinInterval; err != nil; delay = min(2*delay, maxJoinRetryInterval) {
+				select {
+				case <-ctx.Done():
+					return
+				case <-time.After(delay):
+				}
+				_, err = fetchMembershipFrom(ctx, url, configuration, history)
+			}
+		}()
 	}
-	requests.Wait()
+	timeout := time.After(startupJoinTimeout)
+	for range urls {
+		select {
+		case <-firstResults:
+		case <-timeout:
+			return
+		}
+	}
 }
 
 func fetchMembershipFrom(ctx context.Context, url string, configuration *config.Config, history *membership.History) (*api.PeerList, error) {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,23 +17,40 @@ import (
 	"voltra.dev/voltra/internal/trust/trusttest"
 )
 
-// KB801. The first join URL is a leaked key's, which denies the change.
-func TestStartLearnsALaterChangeFromAnyJoinURL(t *testing.T) {
+// learnChange starts with two join URLs. The first is a leaked key's, which denies the change. The second fails failureCount requests.
+func learnChange(t *testing.T, failureCount int64) *membership.History {
 	network, configuration := trusttest.NewNetwork(5, 0), &config.Config{}
 	network.AppendValidChange(trusttest.ListNumbers(1, 5), time.Now())
 	configuration.Storage.DataDirectory = t.TempDir()
 	for latestNumber := range uint64(2) {
+		var requestCount atomic.Int64
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if latestNumber == 1 && requestCount.Add(1) <= failureCount {
+				writer.WriteHeader(http.StatusBadGateway)
+				return
+			}
 			var body any = api.EncodedChange{Change: network.Changes.GetChange(1).Encode()}
 			if request.URL.Path == api.PeersPath {
 				body = api.PeerList{Configuration: latestNumber}
 			}
 			_ = json.NewEncoder(writer).Encode(body) // The history shows a failure.
 		}))
-		defer server.Close()
+		t.Cleanup(server.Close)
 		configuration.Transport.JoinURLs = append(configuration.Transport.JoinURLs, server.URL)
 	}
 	history := membership.NewHistory(network.Genesis)
 	fetchLaterChanges(t.Context(), configuration, history, slog.New(slog.DiscardHandler))
-	require.EqualValues(t, 1, history.GetLatest().Number)
+	return history
+}
+
+// KB801
+func TestStartLearnsALaterChangeFromAnyJoinURL(t *testing.T) {
+	require.EqualValues(t, 1, learnChange(t, 0).GetLatest().Number)
+}
+
+// KB801
+func TestJoinURLThatFailsAtTheStartIsAskedAgain(t *testing.T) {
+	t.Parallel()
+	history := learnChange(t, 1)
+	require.Eventually(t, func() bool { return history.GetLatest().Number == 1 }, time.Minute, 10*time.Millisecond)
 }

@@ -7,22 +7,23 @@ import (
 
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
 )
 
-// Three old disk images stand for quorum-1 keys that leak after the boundary. Validators 1 and 5 are honest, and have intact disks.
-func TestLeakedKeysBelowAQuorumCannotForkAStoppedValidator(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB801", "has stored another checkpoint") {
-		return
-	}
-	n := startSupervisedNetwork(t)
+// startAmongLeakedKeys starts the honest validators 1 and 5 on intact disks from before a boundary. Three old disk images stand for quorum-1 keys that leak after it.
+// Unless n has scheduled a change, it does so after their stop.
+func (n *supervisedNetwork) startAmongLeakedKeys() {
 	leakedHosts := map[int]supervisedHost{}
 	for _, index := range []int{2, 3, 4} {
 		leakedHosts[index] = supervisedHost{disk: n.hosts[index].disk.copyAfterPowerLoss(), history: n.hosts[index].history.Clone()}
 	}
-	require.Less(t, len(leakedHosts), n.genesis.Parameters.Quorum)
+	require.Less(n.t, len(leakedHosts), n.genesis.Parameters.Quorum)
 	n.hosts[1].Supervisor, n.hosts[5].Supervisor = nil, nil
+	if n.boundary == 0 {
+		n.scheduleRemoval()
+	}
 	n.runUntilCheckpoint(n.boundary)
 
 	n.hosts[0].Supervisor = nil
@@ -33,10 +34,33 @@ func TestLeakedKeysBelowAQuorumCannotForkAStoppedValidator(t *testing.T) {
 	n.startHost(1)
 	n.startHost(5)
 	n.runHostsFor(2 * recovery.StalledNetworkTimeout)
+}
+
+func TestLeakedKeysBelowAQuorumCannotForkAStoppedValidator(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB801", "has stored another checkpoint") {
+		return
+	}
+	n := startSupervisedNetwork(t)
+	n.startAmongLeakedKeys()
 	transitions := n.hosts[1].disk.transitions
 	header := transitions[min(len(transitions), int(n.boundary))-1].Header
 	require.True(t, header.ComputeRoot() == n.hosts[0].disk.transitions[header.Number-1].Header.ComputeRoot(),
 		"validator 1 has stored another checkpoint %d; IsReady is %t", header.Number, n.hosts[1].GetStatus().IsReady)
+}
+
+// A join URL supplies the change only after the fork.
+func TestForkedValidatorStopsAnsweringWhenItGetsTheChange(t *testing.T) {
+	n := newSupervisedNetwork(t, 6)
+	n.runUntilCheckpoint(2)
+	n.startAmongLeakedKeys()
+	forked := &n.hosts[1]
+	n.runUntil("a fork beyond the boundary", func() bool { return forked.GetStatus().Checkpoint > n.boundary && forked.GetStatus().IsReady })
+	n.isLost = func(next delivery) bool { return getInnerKind(next.payload) == wire.KindChange } // The leaked keys ignore it.
+	require.NoError(t, forked.history.AppendChange(n.hosts[0].history.GetChange(1), func(*membership.Change) error { return nil }))
+	n.runHostsFor(forked.GetStatus().ContactDuration + testTiming.Tick) // Its confirmations end, as at any boundary.
+	require.False(t, forked.GetStatus().IsReady)
+	n.runHostsFor(2 * recovery.StalledNetworkTimeout)
+	require.False(t, forked.GetStatus().IsReady)
 }
 
 func TestValidatorWithAChangeSignsNoEarlierCheckpoint(t *testing.T) {

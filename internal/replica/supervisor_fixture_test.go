@@ -57,12 +57,16 @@ func newSupervisedNetwork(t *testing.T, validatorCount int) *supervisedNetwork {
 // startSupervisedNetwork returns six validators that have scheduled the removal of validator 2, whose index validator 5 then takes.
 func startSupervisedNetwork(t *testing.T) *supervisedNetwork {
 	n := newSupervisedNetwork(t, 6)
+	n.scheduleRemoval()
+	return n
+}
+
+func (n *supervisedNetwork) scheduleRemoval() {
 	n.hosts[0].AddOperation(testOperators.SignOperation(n.hosts[0].config.Ledger.GetGovernance(), 2, governance.KindLeave, nil))
 	n.runUntil("a pending configuration", func() bool {
 		n.boundary = n.hosts[0].config.Ledger.GetHeader().BoundaryNumber
 		return n.boundary != 0
 	})
-	return n
 }
 
 // startHost starts a validator after a power loss.
