@@ -72,7 +72,8 @@ func newNodeInitCommand() *cobra.Command {
 		}
 		seatKeyLine := ""
 		if result.SeatKeyPath != "" {
-			seatKeyLine = fmt.Sprintf("Operator key:   %s (it controls the seat; back it up, and move it off this host)\n", result.SeatKeyPath)
+			seatKeyLine = fmt.Sprintf("Operator key:   %s (it will control the seat of the new private key; back it up, and move it off this host)\n"+
+				"                It controls no existing seat: if you restore an earlier private key, keep that seat's operator key.\n", result.SeatKeyPath)
 		}
 		return cli.Print(command, result, seatKeyLine+fmt.Sprintf(`Private key:    %s (back it up, and never share it)
 Configuration:  %s
@@ -106,7 +107,8 @@ func createNodeFiles(directory, name, address string, configuration *config.Conf
 		DescriptorPath: filepath.Join(directory, descriptorFileName),
 		GenesisPath:    filepath.Join(directory, configuration.GenesisPath),
 	}
-	if len(configuration.Transport.JoinURLs) == 0 { // A join request names its operator key.
+	// A join request names its operator key, and an existing genesis cannot have the new voting key.
+	if _, err := os.Lstat(result.GenesisPath); err != nil && len(configuration.Transport.JoinURLs) == 0 {
 		result.SeatKeyPath = filepath.Join(directory, seatKeyFileName)
 	}
 	for _, path := range []string{result.KeyPath, result.ConfigPath, result.DescriptorPath, result.SeatKeyPath} {
@@ -138,6 +140,7 @@ func createNodeFiles(directory, name, address string, configuration *config.Conf
 			return nil, err
 		}
 		configuration.FirstOperatorKey = payment.NewKey(seatSeed).GetAddress().String()
+		configuration.FirstVotingKey = payment.NewKey(seed).GetAddress().String()
 	}
 	result.Descriptor = node.NewDescriptor(name, address, seed)
 	encodedDescriptor, err := json.MarshalIndent(result.Descriptor, "", "  ")

@@ -28,20 +28,28 @@ func (s *governanceSession) selectSigningKey(command *cobra.Command, keyPath str
 	if _, err := os.Lstat(seatKeyPath); errors.Is(err, fs.ErrNotExist) {
 		return seed, nil
 	}
-	isOperatorKey := func() bool {
+	isOperatorKey := func(key [32]byte) bool {
 		return slices.ContainsFunc(s.snapshot.ListOperators(), func(author governance.Operator) bool { return author.Key == key })
 	}
 	isChangeDue := func(seat governance.Seat) bool {
-		return seat.IsControlledByVotingKey() && (seat.PublicKey == key || filepath.Base(keyPath) == seatKeyFileName && !isOperatorKey())
+		return seat.IsControlledByVotingKey() && (seat.PublicKey == key || filepath.Base(keyPath) == seatKeyFileName && !isOperatorKey(key))
 	}
 	for count := 0; count < maxSeatKeyCheckpoints && s.SDK != nil && slices.ContainsFunc(s.snapshot.Seats, isChangeDue); count++ {
 		if s.snapshot, err = s.FetchSnapshot(s.ctx, s.snapshot.Source.Checkpoint+1); err != nil {
 			return seed, addExitCode(err)
 		}
 	}
-	if isOperatorKey() || !slices.ContainsFunc(s.snapshot.Seats, func(seat governance.Seat) bool { return seat.PublicKey == key }) {
+	if isOperatorKey(key) || !slices.ContainsFunc(s.snapshot.Seats, func(seat governance.Seat) bool { return seat.PublicKey == key }) {
+		return seed, nil
+	}
+	seatSeed, err := keyfile.Load(seatKeyPath)
+	if err != nil {
+		return seed, err
+	}
+	if !isOperatorKey(keyring.DerivePublicKey(seatSeed)) {
+		command.PrintErrf("warning: %s controls no seat, as after a second 'voltra node init' or 'set-operator-key'; pass the seat's operator key as --key\n", seatKeyPath)
 		return seed, nil
 	}
 	command.PrintErrf("warning: %s is a voting key, so %s signs; move that file off the validator's host\n", keyPath, seatKeyPath)
-	return keyfile.Load(seatKeyPath)
+	return seatSeed, nil
 }

@@ -30,6 +30,7 @@ type Config struct {
 	KeyPath     string `toml:"key_path" comment:"The validator's private key. It needs mode 0600, or the owner root and mode 0440."`
 
 	FirstOperatorKey string `toml:"first_operator_key,omitempty" comment:"The address of the key to which the validator hands its seat while its voting key is the operator key, as in the genesis."`
+	FirstVotingKey   string `toml:"first_voting_key,omitempty" comment:"The address of the voting key that was created with first_operator_key. Another key in key_path ignores that setting."`
 
 	Storage    Storage    `toml:"storage"`
 	Fencing    Fencing    `toml:"fencing"`

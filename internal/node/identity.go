@@ -56,6 +56,15 @@ func LoadIdentity(configuration *config.Config) (*Identity, error) {
 			return nil, fmt.Errorf("first_operator_key is %q, expected the address of a key, as 'voltra key show' prints it", text)
 		}
 	}
+	if text := configuration.FirstVotingKey; text != "" {
+		votingKey, err := payment.ParseAddress(text)
+		if err != nil {
+			return nil, fmt.Errorf("first_voting_key is %q, expected the address of a key, as 'voltra key show' prints it", text)
+		}
+		if votingKey != keyring.DerivePublicKey(seed) { // On a rebuilt host, the operator can have discarded both new keys.
+			identity.firstOperatorKey = [32]byte{}
+		}
+	}
 	if err := changefile.ExtendHistory(identity.Membership, configuration.Storage.DataDirectory, func(*membership.Change) error { return nil }); err != nil {
 		return nil, err
 	}

@@ -166,6 +166,9 @@ func runWithIdentity(ctx context.Context, options Options, guard *fencing.Guard)
 	defer stopServers()
 	n.logger.Info("validator started", "network_id", n.Genesis.NetworkID, "validator_count", len(n.Membership.GetLatest().Validators),
 		"address", n.Address, "api_url", options.Config.API.GetLocalURL(), "pid", os.Getpid())
+	if options.Config.FirstOperatorKey != "" && n.firstOperatorKey == [32]byte{} {
+		n.logger.Warn("first_operator_key is ignored, because key_path does not have first_voting_key; the seat keeps its operator key")
+	}
 	report := n.transport.GetReport()
 	if description, isCapped := describeBuffers(report.ReceiveBufferBytes, report.SendBufferBytes); isCapped {
 		n.logger.Info(description)
