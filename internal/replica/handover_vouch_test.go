@@ -2,11 +2,13 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -59,4 +61,16 @@ func TestMembersCatchUpFromTheOnlyDiskOfARetiringKey(t *testing.T) {
 		n.runUntil("a catch-up or its timeout", func() bool { return n.hosts[0].GetStatus().Checkpoint >= survivingNumber || n.now.After(end) })
 		require.GreaterOrEqual(t, n.hosts[0].GetStatus().Checkpoint, survivingNumber, "checkpoint of an erased member")
 	})
+}
+
+func TestRetiringKeyGivesNoCountedReplyInAStalledNetwork(t *testing.T) {
+	n := startHandoverNetwork(t, wire.Version10, false, func(*supervisedNetwork) {})
+	n.runUntil("a retiring key", n.hosts[oldKeyID].GetReplica().isRetiring)
+	n.isolateHost(oldKeyID)
+	n.runHostsFor(recovery.StalledNetworkTimeout + time.Second)
+	n.hosts[oldKeyID].HandleMessage(n.now, 0, wire.NewMessage(wire.KindProgressRequest, 1))
+	n.drainHost(oldKeyID)
+	progress, err := recovery.DecodeProgress(n.queue[0].payload)
+	require.NoError(t, err)
+	require.Equal(t, []any{recovery.DiskStale, false}, []any{progress.Disk, progress.IsVoting})
 }

@@ -8,7 +8,12 @@
 
 **Cost.** An archive that is only ahead of its validator looks the same, so it serves those statements once that validator has caught up or restored. After a start, a range before a gap waits for the search among the peers.
 
-**What remains.** A range before a gap is served if no peer has the next checkpoint. Nothing can link it to the present history, so withholding it would cost every archive its past after one long outage.
+**Second fix.** Before an archive continues from an image after a gap, it compares its accounts with that image. In one history an account keeps its index, its sequence number never falls, and its balance falls only when that number rises.
+A contradiction stops the archive as another history. That costs one pass over the accounts for each new gap.
 
-**Tests.** `TestDiscardedHistoryGivesNoStatementBeforeItsComparison`. `TestDiscardedHistoryBeforeAPermanentGapGivesNoStatement` is expected to fail.
+**What remains.** A range before a gap is served if no peer has the next checkpoint and no account contradicts it, or if an earlier release has left that gap. No root links it to the present history.
+The archive and the peers then hold what they would after a long outage without a fork, in which the pruned checkpoints had led from one snapshot to the other. Withholding the range would cost every archive its past after such an outage.
+
+**Tests.** `TestDiscardedHistoryGivesNoStatementBeforeItsComparison`, `TestDiscardedHistoryBeforeAPermanentGapGivesNoStatement`, `TestEachLaterSnapshotIsASuccessor`, `TestSnapshotOfAnotherHistoryIsNoSuccessor`. `TestDiscardedHistoryThatNoAccountContradictsGivesNoStatement` is expected to fail.
+`TestHistoryBeforeTheValidatorsHeadersIsComparedWithPeers` now uses a fork that no account shows, so that it still reaches the comparison with the peers.
 `TestArchiveAheadOfItsValidatorContinues` now requires the error until the comparison, and the statement after it. The tests of migrations and gaps, which have no validator, confirm the history first.

@@ -1,6 +1,6 @@
 # KB1441: the denial of a process that has exited blocks a vouched recovery
 
-**Open. Found** by a model reviewer. A process that answers one approval request while it loads, and then exits, blocks the vouched validators until it returns or they restart.
+**Partly fixed. Found** by a model reviewer. A process that answers one approval request while it loads, and then exits, blocks the vouched validators until it returns or they restart.
 
 **Cause.** The last answer of a silent validator stays in force (R16).
 
@@ -14,8 +14,11 @@
 The vouched validators get the same messages in both runs, so they either wait in run 1 or lose the payment in run 2. A killed process sends no last message.
 So only an operator can end the wait, and the diagnosis names S. If its disk is lost, a start on an empty directory does that without a further loss.
 
-**Review.** A model has reviewed the argument, by reading. It covers a killed process, and not an orderly exit or a failed load. A last message would tell those from a pause or a cut, and with `--skip-offline` it could withdraw the answer: S is then offline, which is the loss that the flag accepts.
-That is a trade-off, because a process that stops for a restart sends the same message, and its operator can have started it in order to save its payments. It was not built.
-It also needs a new field: the answer of a loading process equals that of a survivor with a veto, which a later exit must not withdraw.
+**Review.** A model has reviewed the argument, by reading. It covers a killed process, and not an orderly exit or a failed load.
 
-**Test.** Expected to fail: `TestDenialOfAnExitedProcessEnds`.
+**Fix for those.** The denial of a process without a replica has a fixed value in place of the hash. Before it exits, that process sends each denied validator an answer that can expire.
+With `--skip-offline`, the denial then ends after 10 s, unless a replica of that validator has given an answer that cannot expire. The format is unchanged, and wire version 9 keeps the denial.
+
+**Cost.** Such an exit takes 150 ms longer. A survivor that is stopped while it loads, and stays down for 10 s, is offline: `--skip-offline` loses the payments that only it holds.
+
+**Tests.** `TestAnnouncedExitEndsOnlyTheDenialOfAHost`, `TestExitIsAnnouncedToThePeersThatWereDeniedSinceTheLastReplica`. Expected to fail, for a killed process: `TestDenialOfAnExitedProcessEnds`.

@@ -8,6 +8,9 @@
 
 **Cost.** A start takes up to 2 s longer if a join URL does not answer.
 
-**What remains.** A validator without a join URL that answers within those 2 s has the inputs of a network that never changed. Waiting longer would halt a network whose validators all restart.
+**Second fix.** A URL that had not answered within those 2 s was never asked again. It now is, at intervals of up to 30 s, until it answers. A validator on the other history then stops answering, unless that history has the same changes.
 
-**Tests.** `TestStartLearnsALaterChangeFromAnyJoinURL` covers the requests, and `TestValidatorWithAChangeSignsNoEarlierCheckpoint` their effect; no test runs both in one process. `TestLeakedKeysBelowAQuorumCannotForkAStoppedValidator` has no join URL, and is expected to fail.
+**What remains.** A validator without a join URL that answers within those 2 s has the inputs of a network that never changed. Let the leaked keys send what their validators would have sent without the change, and let the messages of all later members be delayed. The honest members then have the disks and messages of a quorum that restarts while the others are down, which must resume.
+That holds for a stopped, an erased and a restored disk, and for any longer timeout. Waiting for a join URL without one would let that one host halt the network.
+
+**Tests.** `TestStartLearnsALaterChangeFromAnyJoinURL` and `TestJoinURLThatFailsAtTheStartIsAskedAgain` cover the requests, and `TestValidatorWithAChangeSignsNoEarlierCheckpoint` and `TestForkedValidatorStopsAnsweringWhenItGetsTheChange` their effect; no test runs both in one process. `TestLeakedKeysBelowAQuorumCannotForkAStoppedValidator` has no join URL, and is expected to fail.
