@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/protocol"
@@ -88,10 +89,12 @@ func (m *Monitor) holdsCheckpointsOf(header *snow.StatusHeader) bool {
 		return header.LockRank == 0 // R20: after the boundary's certificate, other validators than the sample decide payments.
 	}
 	closing := &m.closing
-	if rank := m.env.GetCheckpointLock().GetLockRank(); rank > closing.heldLockRank && m.env.GetCheckpointLock().HoldsLockedBatches() {
-		closing.heldLockRank = rank
-		for _, eligible := range m.env.GetCheckpointLock().ListLockedBatches() {
-			closing.eligibleLengths[eligible.Lane] = max(closing.eligibleLengths[eligible.Lane], eligible.Height+1)
+	if rank := m.env.GetCheckpointLock().GetLockRank(); rank > closing.heldLockRank {
+		if payments, isHeld := m.env.ListFetchedPayments(); isHeld {
+			closing.heldLockRank, closing.fetchedPayments, m.freshness.uncertain = rank, payments, nil
+			for _, eligible := range m.env.GetCheckpointLock().ListLockedBatches() {
+				closing.eligibleLengths[eligible.Lane] = max(closing.eligibleLengths[eligible.Lane], eligible.Height+1)
+			}
 		}
 	}
 	return header.LockRank <= closing.heldLockRank
@@ -141,7 +144,8 @@ func (m *Monitor) isAccountUncertain(required time.Duration, address payment.Add
 	if state.uncertain == nil || state.uncertainLimit < required {
 		// A batch that arrives later counts as undecided until the proven time, so the set stays complete.
 		state.uncertainLimit = min(required+m.env.GetTickInterval(), m.config.Voter.GetProvenTime())
-		state.uncertain = m.config.Tracker.FindUncertainAccounts(m.config.Voter.IterateOpenPayments(state.uncertainLimit))
+		open := slices.AppendSeq(slices.Clone(m.closing.fetchedPayments), m.config.Voter.IterateOpenPayments(state.uncertainLimit))
+		state.uncertain = m.config.Tracker.FindUncertainAccounts(slices.Values(open))
 	}
 	_, isUncertain := state.uncertain[address]
 	return isUncertain

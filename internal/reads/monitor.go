@@ -11,6 +11,7 @@ import (
 
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/finality"
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
@@ -39,7 +40,6 @@ type Config struct {
 // CheckpointLock describes this validator's lock on the forming checkpoint. checkpoint.Coordinator implements it.
 type CheckpointLock interface {
 	GetLockRank() uint32
-	HoldsLockedBatches() bool
 	ListLockedBatches() []checkpoint.EligibleBatch
 }
 
@@ -56,6 +56,8 @@ type Env struct {
 	GetHighestNumber  func() uint64
 	GetPermissions    func() recovery.Permissions
 	GetCheckpointLock func() CheckpointLock
+	// ListFetchedPayments reports whether every eligible batch of the checkpoint lock is here, and returns the payments of those outside the chains.
+	ListFetchedPayments func() (payments []*lane.Payment, isHeld bool)
 	// CountBatches returns the length of a chain of a live epoch.
 	CountBatches func(epoch uint64, laneIndex int) int
 	// RequestTicks keeps an idle validator from skipping the ticks after now.
@@ -76,8 +78,10 @@ type Monitor struct {
 }
 
 type closingEpochState struct {
-	// heldLockRank is the highest rank of a checkpoint lock whose eligible batches are all in the chains.
+	// heldLockRank is the highest rank of a checkpoint lock whose eligible batches are all here.
 	heldLockRank uint32
+	// fetchedPayments holds the payments of those batches of that lock that were outside the chains.
+	fetchedPayments []*lane.Payment
 	// eligibleLengths ends, for each lane, at the last eligible batch of the locks up to heldLockRank.
 	eligibleLengths []int
 }

@@ -9,38 +9,55 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// R14. A faulty leader can get a checkpoint lock on a batch that no honest chain holds, and withhold the certificate.
-// Only the voids of the accounts that such a batch pays must wait for that checkpoint.
+// A faulty leader can get a checkpoint lock on a batch that no honest chain holds, and withhold the certificate.
+// Only the voids (R14) and the reads (R13) of the accounts that such a batch can change must wait for that checkpoint.
 
 // lockedCreditState describes the eligible batches outside this validator's chains, of the locked proposal with proposalHash.
 type lockedCreditState struct {
-	proposalHash    protocol.Hash
+	proposalHash protocol.Hash
+	// payments omits those of invalid batches, which no checkpoint applies.
+	payments        []*lane.Payment
 	payees          map[payment.Address]bool
 	hasInvalidBatch bool
 }
 
-// canFetchedBatchesPay is false if every eligible batch of the checkpoint lock is here, and those outside the chains have no payment to account.
-func (p *proposalReviewer) canFetchedBatchesPay(account payment.Address) bool {
+// decodeFetchedBatches returns nil unless every eligible batch of the checkpoint lock is here.
+func (p *proposalReviewer) decodeFetchedBatches() *lockedCreditState {
 	r, state := p.replica, &p.lockedCredits
 	proposal, sealed := r.coordinator.GetLockedProposal()
 	if proposal == nil {
-		return true
+		return nil
 	}
-	if state.proposalHash != proposal.Hash {
-		chained := r.getClosingEpoch().IndexBatches()
-		fetched := slices.DeleteFunc(slices.Clone(sealed), func(batch *lane.Sealed) bool { return chained[batch.Hash] != nil })
-		batches, err := checkpoint.DecodeBatches(r.members, r.config.Ledger, fetched, nil)
-		*state = lockedCreditState{proposalHash: proposal.Hash, payees: map[payment.Address]bool{}, hasInvalidBatch: err != nil}
-		if err != nil {
-			return true
-		}
-		for _, batch := range batches {
-			for index := range batch.Payments {
-				state.payees[batch.Payments[index].Payee] = true
-			}
+	if state.proposalHash == proposal.Hash {
+		return state
+	}
+	chained := r.getClosingEpoch().IndexBatches()
+	fetched := slices.DeleteFunc(slices.Clone(sealed), func(batch *lane.Sealed) bool { return chained[batch.Hash] != nil })
+	batches, err := checkpoint.DecodeBatches(r.members, r.config.Ledger, fetched, nil)
+	*state = lockedCreditState{proposalHash: proposal.Hash, payees: map[payment.Address]bool{}, hasInvalidBatch: err != nil}
+	for _, batch := range batches {
+		for index := 0; batch != nil && index < len(batch.Payments); index++ {
+			state.payments, state.payees[batch.Payments[index].Payee] = append(state.payments, &batch.Payments[index]), true
 		}
 	}
-	return state.hasInvalidBatch || state.payees[account]
+	return state
+}
+
+// canFetchedBatchesPay is false if every eligible batch of the checkpoint lock is here, and those outside the chains have no payment to account.
+func (p *proposalReviewer) canFetchedBatchesPay(account payment.Address) bool {
+	state := p.decodeFetchedBatches()
+	return state == nil || state.hasInvalidBatch || state.payees[account]
+}
+
+// listFetchedPayments implements reads.Env.ListFetchedPayments.
+func (r *Replica) listFetchedPayments() (payments []*lane.Payment, isHeld bool) {
+	if r.coordinator.HoldsLockedBatches() {
+		return nil, true
+	}
+	if state := r.reviewer.decodeFetchedBatches(); state != nil {
+		return state.payments, true
+	}
+	return nil, false
 }
 
 // canWitness implements the two conditions of R14 under which the signers of a checkpoint suffice to oppose a void.

@@ -14,13 +14,14 @@ func (r *Replica) newReadMonitor(now time.Time) *reads.Monitor {
 		Members: r.members, Self: r.config.Self, Actions: &r.output.Actions, Voter: r.voter, Leases: r.leases, Tracker: r.tracker,
 		Random: r.random, Seed: r.config.Seed, Nonce: r.recovery.GetNonce(),
 	}, reads.Env{
-		GetTime:           r.getTime,
-		GetTickInterval:   func() time.Duration { return r.config.Timing.Tick },
-		GetHeader:         r.getHeader,
-		GetDrainNumber:    r.getDrainNumber,
-		GetHighestNumber:  r.downloader.GetHighestNumber,
-		GetPermissions:    r.recovery.GetPermissions,
-		GetCheckpointLock: func() reads.CheckpointLock { return r.coordinator },
+		GetTime:             r.getTime,
+		GetTickInterval:     func() time.Duration { return r.config.Timing.Tick },
+		GetHeader:           r.getHeader,
+		GetDrainNumber:      r.getDrainNumber,
+		GetHighestNumber:    r.downloader.GetHighestNumber,
+		GetPermissions:      r.recovery.GetPermissions,
+		GetCheckpointLock:   func() reads.CheckpointLock { return r.coordinator },
+		ListFetchedPayments: r.listFetchedPayments,
 		CountBatches: func(epoch uint64, laneIndex int) int {
 			return len(r.fastPath.FindEpoch(epoch).GetBatches(laneIndex))
 		},

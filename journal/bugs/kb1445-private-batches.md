@@ -1,12 +1,14 @@
-# Private batches fail reads
+# KB1445: private batches failed reads
 
-**Open. Found by** a model, in an audit of [the open leads](../correctness-checks.md#leads).
+**Found by** a model, in an audit of [the open leads](../correctness-checks.md#leads).
 
-**Cause.** Reads of any account fail while the validators have locked a proposal with a leader's private provisional batch, and lack its certificate. Without that batch, a withheld certificate fails no read.
-By reading, `holdsCheckpointsOf` then counts no status of a locked member, because `HoldsLockedBatches` is false. The slow recovery was not traced.
+**Cause.** Reads of any account failed while the validators had locked a proposal with a leader's private provisional batch, and lacked its certificate.
+A status of a locked member counted only if the reader's chains held every eligible batch.
 
-**Failed attempt.** With 5 and 10 validators and no message delay, a batcher gave its batches to each possible number of the others. No read failed.
+**Fix.** A fetched batch counts too, and its payments hold their accounts like open entries ([argument](../../docs/safety.md#reads)).
+A validator that has not fetched the batch yet still answers 503, as it must. [KB134](kb134-private-provisional-batches.md) bounds that fetch.
 
-**Left to try.** Treat only the accounts of the locked batches as uncertain, once a validator has fetched them. [KB134](kb134-private-provisional-batches.md) bounds that fetch.
+**Not reproduced.** With 5 and 10 validators and no message delay, a batcher gave its batches to each possible number of the others. No read failed.
+The audit also names three recoveries of 30.4 to 32 s on saturated cores. The [longest](kb1200-lagging-voters-wait-for-each-other.md) was mostly a replay of 70 checkpoints, and the others were not traced. They stay listed under KB25.
 
-**Test.** `TestPrivateBatchFailsNoReadOfAnotherAccount`, an expected failure.
+**Tests.** `TestPrivateBatchFailsNoReadOfAnotherAccount`, `TestPrivateBatchFailsTheReadsOfItsAccounts`, and the mutation `R13 a read ignores the payments of a fetched batch`.
