@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -66,9 +65,6 @@ func TestBalanceThatAPaymentCannotUseLiftsNoHold(t *testing.T) {
 }
 
 func TestManyBlockedPaymentsLeaveOthersTheirFailover(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB281", "latency beside a silent gateway") {
-		return
-	}
 	m := newModel(1, []behavior{answerHonestly, answerHonestly, answerHonestly})
 	m.runPayments(20, time.Second)
 	for index := range byte(32) {
@@ -79,4 +75,27 @@ func TestManyBlockedPaymentsLeaveOthersTheirFailover(t *testing.T) {
 	m.submitPayment()
 	m.runPayments(0, 0)
 	require.Less(t, m.latencies[20], 2*time.Second, "latency beside a silent gateway")
+}
+
+func TestEmptyBalancesAllowOneFailoverPerSecond(t *testing.T) {
+	terminal := newModel(1, make([]behavior, 3)).terminal
+	terminal.promoteGateway(0, false)
+	terminal.lastVerifiedTime = startTime
+	var attempts []*Attempt
+	for index := range byte(4) {
+		attempt := terminal.Begin(startTime, startTime.Add(time.Minute))
+		attempt.SetPaymentID(payment.ID{1, index})
+		attempt.Poll(startTime)
+		attempts = append(attempts, attempt)
+	}
+	terminal.budget.TakeRequests(baseRequestBalance)
+	terminal.reserve.TakeRequests(baseRequestBalance)
+	for _, elapsed := range []time.Duration{time.Second, 2 * time.Second} {
+		requestCount := 0
+		for _, attempt := range attempts {
+			requests, _ := attempt.Poll(startTime.Add(elapsed))
+			requestCount += len(requests)
+		}
+		require.Equal(t, 1, requestCount, "requests after %v", elapsed)
+	}
 }

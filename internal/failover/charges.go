@@ -1,6 +1,8 @@
 package failover
 
 import (
+	"time"
+
 	"voltra.dev/voltra/internal/retrybudget"
 	"voltra.dev/voltra/payment"
 )
@@ -12,6 +14,8 @@ const (
 	protectedBalance       = baseRequestBalance / 2
 	// maxChargedPaymentCount bounds Terminal.chargeCounts.
 	maxChargedPaymentCount = 1024
+	// Any number of such payments can empty both balances. So one new payment per firstFailoverInterval leaves a silent gateway without them.
+	firstFailoverInterval = time.Second
 )
 
 // SetPaymentID relates the Attempt to earlier ones of the same payment. Call it before the first Poll.
@@ -32,6 +36,21 @@ func (a *Attempt) chargeRequest(budget *retrybudget.Budget) bool {
 	if !a.mayCharge(budget) {
 		return false
 	}
+	a.recordCharge()
+	return budget.TakeRequests(1)
+}
+
+// takeFirstFailover reports whether the payment gets its second request although both balances are empty.
+func (a *Attempt) takeFirstFailover(now time.Time) bool {
+	if a.chargeCount > 0 || a.requestCount > 1 || now.Sub(a.terminal.firstFailoverTime) < firstFailoverInterval {
+		return false
+	}
+	a.terminal.firstFailoverTime = now
+	a.recordCharge()
+	return true
+}
+
+func (a *Attempt) recordCharge() {
 	a.chargeCount++
 	if counts := a.terminal.chargeCounts; a.paymentID != (payment.ID{}) {
 		if len(counts) == maxChargedPaymentCount {
@@ -39,5 +58,4 @@ func (a *Attempt) chargeRequest(budget *retrybudget.Budget) bool {
 		}
 		counts[a.paymentID] = a.chargeCount
 	}
-	return budget.TakeRequests(1)
 }

@@ -35,7 +35,7 @@
 // one whenever its age has doubled. After a 429 or 503
 // it then also waits for Retry-After, up to 4 s, except that a 503 keeps it from no other gateway that has been
 // delivering. A payment that has drawn 8 requests, in all of its submissions, leaves half of the initial budget and
-// reserve to the others.
+// reserve to the others. While both are empty, one new payment a second still leaves a silent gateway.
 //
 // Once three gateways have answered 429, requests after a payment's first wait while the payers that were declined or
 // repeated in the last second outnumber the verified payments. A gateway that has answered no 429 still gets those

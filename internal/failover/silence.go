@@ -54,16 +54,20 @@ func (a *Attempt) demoteFailedGateways(now time.Time) {
 }
 
 func (a *Attempt) takeReserve(now time.Time) bool {
-	return a.mayTakeReserve(now) && a.chargeRequest(&a.terminal.reserve)
+	return a.awaitsSilentGateway(now) && (a.chargeRequest(&a.terminal.reserve) || a.takeFirstFailover(now))
 }
 
-// mayTakeReserve reports whether the reserve has a request, and the payment waits for a silent gateway and for at most one other.
 func (a *Attempt) mayTakeReserve(now time.Time) bool {
+	return a.awaitsSilentGateway(now) && a.mayCharge(&a.terminal.reserve)
+}
+
+// awaitsSilentGateway reports whether the payment waits for a silent gateway and for at most one other.
+func (a *Attempt) awaitsSilentGateway(now time.Time) bool {
 	silentCount := 0
 	for _, tried := range a.tried {
 		if tried.isInFlight && a.terminal.isSilent(now, tried.request.Gateway) {
 			silentCount++
 		}
 	}
-	return silentCount > 0 && a.inFlightCount-silentCount <= 1 && a.mayCharge(&a.terminal.reserve)
+	return silentCount > 0 && a.inFlightCount-silentCount <= 1
 }

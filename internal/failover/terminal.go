@@ -102,6 +102,9 @@ type Terminal struct {
 	overload        overloadMeter
 	solo            soloLatencies
 
+	// firstFailoverTime is the last success of Attempt.takeFirstFailover.
+	firstFailoverTime time.Time
+
 	paymentCount     uint64
 	lastVerifiedTime time.Time
 	// lastPromptStartTime is the start of the latest payment that finished within the hedge delay.

@@ -10,7 +10,8 @@ The rule only denies requests, and a balance that a payment cannot use lifts no 
 **Rejected.** A refund after a `pending` answer would refill the balances when the whole network is slow. A rule for `behind_gap` would miss other causes, and rely on an unproven claim.
 
 **Cost.** While the balances are low, such a payment and its cancellation have one request at a time. Each new blocked payment still takes 8, so many at once can empty both balances until prompt payments refill them.
+One new payment a second then leaves a silent gateway without them. In a lasting overload that adds up to one request of low priority a second for each client, unless answers with status 429 hold it back.
 The counts restart once 1,024 payments have one.
 A model reviewer showed a regression with one of three gateways paused: after outages of 25 to 65 s, 30 of 96 waiting payments took over 2 s, up to 5.2 s, instead of 4, up to 2.1 s. That is within the 10 s of a recovery. After a sequence gap closed, one took 3.3 s instead of 0.1 s. The fix stays, because the old fault delayed unrelated payments.
 
-**Tests.** `TestBlockedPaymentLeavesOthersTheirFailover`, `TestBalanceThatAPaymentCannotUseLiftsNoHold`; "a blocked payment that is repeated …" in `clients/typescript/test/overload.test.js`. Expected to fail: `TestManyBlockedPaymentsLeaveOthersTheirFailover`.
+**Tests.** `TestBlockedPaymentLeavesOthersTheirFailover`, `TestBalanceThatAPaymentCannotUseLiftsNoHold`; `TestManyBlockedPaymentsLeaveOthersTheirFailover`, `TestEmptyBalancesAllowOneFailoverPerSecond`; the two about blocked payments in `clients/typescript/test/overload.test.js`.

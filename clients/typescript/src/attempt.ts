@@ -139,7 +139,7 @@ export class Attempt<T> {
       const readyTime = Math.max(getReadyTime(gateway), this.#nextSendMillis);
       if (readyTime > now) return readyTime;
       if (this.#requestCount > 0 && this.#options.ranking.isRetryHeld(gateway, now, [...this.#inFlight.keys()], paymentId)) return now + RETRY_DELAY_MILLIS;
-      if (this.#requestCount > 0 && !this.#options.ranking.takeRequest(paymentId) && !this.#options.ranking.takeReserve([...this.#inFlight.keys()], now, paymentId)) {
+      if (this.#requestCount > 0 && !this.#takeFurtherRequest(now)) {
         // Without a budget, a payment has one request at a time, and one per MAX_REQUEST_GAP_MILLIS or overload gap.
         for (const [awaited, { sendMillis }] of this.#inFlight) this.#options.ranking.demoteIfFailed(awaited, sendMillis, now);
         if (this.#inFlight.size > 0) return now + RETRY_DELAY_MILLIS;
@@ -153,6 +153,11 @@ export class Attempt<T> {
       this.#startRequest(gateway, now, deadline);
     }
     return Infinity;
+  }
+
+  #takeFurtherRequest(now: number): boolean {
+    const [{ ranking, paymentId }, awaited] = [this.#options, [...this.#inFlight.keys()]];
+    return ranking.takeRequest(paymentId) || ranking.takeReserve(awaited, now, paymentId) || (this.#requestCount === 1 && ranking.takeFirstFailover(awaited, now, paymentId));
   }
 
   #startRequest(gateway: string, now: number, deadline: number): void {

@@ -16,6 +16,8 @@ const MAX_REQUEST_BALANCE = 32;
 const MAX_UNRESTRICTED_CHARGES = 8;
 const PROTECTED_BALANCE = MAX_REQUEST_BALANCE / 2;
 const MAX_CHARGED_PAYMENT_COUNT = 1024;
+/** Any number of such payments can empty both balances. So one new payment per this interval leaves a silent gateway without them. */
+const FIRST_FAILOVER_INTERVAL_MILLIS = 1000;
 /** Each payment earns PAYMENT_CREDIT extra requests, and ON_TIME_CREDIT more if it finishes on time. */
 const PAYMENT_CREDIT = 0.1;
 const ON_TIME_CREDIT = 0.4;
@@ -56,6 +58,7 @@ export class Ranking {
   #reserveBalance = MAX_REQUEST_BALANCE;
   /** The requests at the cost of either balance, by the ID of a payment without a verified outcome. */
   readonly #chargeCounts = new Map<string, number>();
+  #firstFailoverMillis = -Infinity;
 
   constructor(gateways: string[]) {
     this.gateways = gateways;
@@ -189,10 +192,22 @@ export class Ranking {
     return Math.min(this.getSilenceMillis(gateway), Math.max(oldestMillis + delayMillis, sendMillis + delayMillis / 2));
   }
 
-  /** Reports whether the reserve has a request, and a payment waits for a silent gateway and for at most one other. */
-  #mayTakeReserve(awaitedGateways: string[], nowMillis: number, paymentId?: string): boolean {
+  /** Reports whether a payment waits for a silent gateway and for at most one other. */
+  #awaitsSilentGateway(awaitedGateways: string[], nowMillis: number): boolean {
     const silentCount = awaitedGateways.filter((gateway) => this.getSilenceMillis(gateway) <= nowMillis).length;
-    return this.#mayCharge(this.#reserveBalance, paymentId) && silentCount > 0 && awaitedGateways.length - silentCount <= 1;
+    return silentCount > 0 && awaitedGateways.length - silentCount <= 1;
+  }
+
+  #mayTakeReserve(awaitedGateways: string[], nowMillis: number, paymentId?: string): boolean {
+    return this.#mayCharge(this.#reserveBalance, paymentId) && this.#awaitsSilentGateway(awaitedGateways, nowMillis);
+  }
+
+  /** Reports whether a payment with one request so far gets a second one although both balances are empty. */
+  takeFirstFailover(awaitedGateways: string[], nowMillis: number, paymentId = ""): boolean {
+    if (this.#chargeCounts.has(paymentId) || nowMillis - this.#firstFailoverMillis < FIRST_FAILOVER_INTERVAL_MILLIS || !this.#awaitsSilentGateway(awaitedGateways, nowMillis)) return false;
+    this.#firstFailoverMillis = nowMillis;
+    this.#recordCharge(paymentId);
+    return true;
   }
 
   takeReserve(awaitedGateways: string[], nowMillis: number, paymentId?: string): boolean {

@@ -132,7 +132,7 @@ for (const faults of [["503"], ["429", "429", "429", "silent", "silent"]]) {
   });
 }
 
-test("a blocked payment that is repeated leaves other payments their failover", async (context) => {
+async function checkFailoverAfterBlockedPayments(context, getBlockedId) {
   const runClock = mockClock(context, 50);
   const ranking = new Ranking(["a", "b", "c"]);
   const runAttempt = (paymentId, getAnswer) => {
@@ -143,12 +143,16 @@ test("a blocked payment that is repeated leaves other payments their failover", 
     return runClock(new Attempt({ ranking, payer: paymentId, paymentId, timeoutMillis: 10_000, sendRequest }).awaitVerdict());
   };
   for (let index = 0; index < 20; index++) await runAttempt(`${index}`, () => ["verified", 200]);
-  for (let count = 0; count < 35; count++) await runAttempt("blocked", (_, waitMillis) => ["pending", waitMillis]);
+  for (let count = 0; count < 35; count++) await runAttempt(getBlockedId(count), (_, waitMillis) => ["pending", waitMillis]);
   const [pausedGateway, startMillis] = [ranking.gateways[0], performance.now()];
   await runAttempt("valid", (gateway) => (gateway === pausedGateway ? ["failed", 4500] : ["verified", 200]));
   const latencyMillis = performance.now() - startMillis;
   assert.ok(latencyMillis < 1000, `the payment took ${latencyMillis} ms`);
-});
+}
+
+test("a blocked payment that is repeated leaves other payments their failover", (context) => checkFailoverAfterBlockedPayments(context, () => "blocked"));
+
+test("many blocked payments leave other payments their failover", (context) => checkFailoverAfterBlockedPayments(context, (count) => `blocked ${count}`));
 
 test("KB940: an answer about a gap prolongs no overload", async (context) => {
   const runClock = mockClock(context, 50);
