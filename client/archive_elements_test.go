@@ -6,15 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/payment"
 )
 
 func TestArchivePageWithManyElementsIsNotDecoded(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB280", "decoded elements of one page") {
-		return
-	}
 	f := newFakeNetwork(t, 10)
 	c := f.newClient(t, func(writer http.ResponseWriter, request *http.Request) {
 		page := map[string]any{"payments": make([]struct{}, maxArchiveResponseBytes/5)}

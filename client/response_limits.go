@@ -1,21 +1,20 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"voltra.dev/voltra/internal/limitedjson"
 )
 
 // These limits bound the memory and the processor time that a faulty gateway can use. The TypeScript SDK has the first three too.
 const (
-	// maxElementCount exceeds the 225 elements of a full sale response. A decoded element can be 50 times as large as its JSON.
+	// maxElementCount exceeds the 225 elements of a full sale response.
 	maxElementCount = 1024
 	// unthrottledBytes exceeds an outcome with the longest attestations of all named attestors.
 	unthrottledBytes = 128 << 10
@@ -26,12 +25,8 @@ const (
 	maxArchiveResponseBytes = 1 << 20
 )
 
-// decodeJSON is json.Unmarshal with maxElementCount. The count is an upper bound, because it includes the characters in strings.
 func decodeJSON(content []byte, value any) error {
-	if bytes.Count(content, []byte(","))+bytes.Count(content, []byte("["))+bytes.Count(content, []byte("{")) > maxElementCount {
-		return fmt.Errorf("response exceeds %d JSON elements", maxElementCount)
-	}
-	return json.Unmarshal(content, value)
+	return limitedjson.Unmarshal(content, value, maxElementCount)
 }
 
 // throttledBody is the body of the response to target, limited to throttledBytesPerSecond.

@@ -90,3 +90,30 @@ func TestForgedProofsArePacedAcrossWaits(t *testing.T) {
 		require.Less(t, f.proofCount.Load(), int64(200))
 	})
 }
+
+func TestForgedReceiptsArePacedAcrossWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, fields := newSaleFixture(t), getSalePayment(0, 350)
+		c := f.newClient(t, func(writer http.ResponseWriter, request *http.Request) {
+			if strings.HasSuffix(request.URL.Path, "/receipt") {
+				f.proofCount.Add(1)
+				writeJSON(writer, http.StatusOK, payment.Receipt{PaymentID: fields.ComputeID(f.GetID()), Epoch: fakeEpoch})
+			} else if strings.HasPrefix(request.URL.Path, "/v1/sales/") {
+				claim := payment.SalePayment{Payer: fields.Payer, ExpiresAt: payment.FormatTime(fields.ExpiresAt), Epoch: fakeEpoch}
+				writeJSON(writer, http.StatusOK, payment.SaleResponse{Payments: []payment.SalePayment{claim}})
+			} else {
+				f.serveQuery(writer, request)
+			}
+		})
+		var group sync.WaitGroup
+		for range 30 {
+			group.Go(func() {
+				_, err := c.WaitForPayments(limitTime(t, 10*time.Second), waitedSale)
+				assert.ErrorIs(t, err, ErrUnproven)
+			})
+		}
+		group.Wait()
+		require.Positive(t, f.proofCount.Load())
+		require.Less(t, f.proofCount.Load(), int64(200))
+	})
+}

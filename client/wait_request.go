@@ -53,12 +53,12 @@ func (q *saleQuery) selectAmounts(sale Sale) {
 	q.hasOtherAmounts, q.minAmount = sale.minAmount != 0, sale.minAmount
 }
 
-// verifyPacedClaim is verifyClaim. Once a gateway has sent invalid attestations, all waits check its claims one at a time, and pause after a failure.
+// verifyPacedClaim is verifyClaim. Once a gateway has sent an invalid proof, all waits check its claims one at a time, and pause after a failure.
 func (r *saleReader) verifyPacedClaim(ctx context.Context, claim *reportedPayment) error {
 	stored, hasForged := r.client.proofLocks.Load(claim.Gateway)
 	if !hasForged {
-		err := r.verifyClaim(ctx, claim)
-		if err != nil && len(claim.attestations) > 0 {
+		isForged, err := r.verifyClaim(ctx, claim)
+		if isForged {
 			r.client.proofLocks.LoadOrStore(claim.Gateway, make(chan struct{}, 1))
 		}
 		return err
@@ -69,7 +69,7 @@ func (r *saleReader) verifyPacedClaim(ctx context.Context, claim *reportedPaymen
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	err := r.verifyClaim(ctx, claim)
+	_, err := r.verifyClaim(ctx, claim)
 	if err != nil {
 		time.AfterFunc(forgedProofDelay, func() { <-lock })
 	} else {
@@ -79,22 +79,23 @@ func (r *saleReader) verifyPacedClaim(ctx context.Context, claim *reportedPaymen
 }
 
 // verifyClaim sets the evidence of claim. The receipt is the fallback when too few attestors answer.
-func (r *saleReader) verifyClaim(ctx context.Context, claim *reportedPayment) error {
+func (r *saleReader) verifyClaim(ctx context.Context, claim *reportedPayment) (isForged bool, err error) {
 	c := r.client
 	if c.config.TrustGateways {
 		claim.Evidence = EvidenceTrust
-		return nil
+		return false, nil
 	}
 	outcome := payment.Outcome{ID: claim.PaymentID, Status: claim.Status, Epoch: claim.Epoch}
-	err := c.verifyAttestations(ctx, claim.attestors, r.sale, outcome, claim.attestations)
+	err = c.verifyAttestations(ctx, claim.attestors, r.sale, outcome, claim.attestations)
 	if claim.Evidence = EvidenceAttestations; err == nil {
-		return nil
+		return false, nil
 	}
-	if proof, receiptError := c.fetchReceipt(ctx, claim.Gateway, claim.PaymentID, r.sale); receiptError == nil {
+	proof, receiptError := c.fetchReceipt(ctx, claim.Gateway, claim.PaymentID, r.sale)
+	if receiptError == nil {
 		claim.Evidence, claim.Epoch = EvidenceReceipt, proof.Epoch
-		return nil
+		return false, nil
 	}
-	return fmt.Errorf("%w: %w", ErrUnproven, err)
+	return len(claim.attestations) > 0 || errors.Is(receiptError, ErrUnproven), fmt.Errorf("%w: %w", ErrUnproven, err)
 }
 
 func (r *saleReader) fetchPayments(ctx context.Context, baseURL string, query saleQuery) (reported []reportedPayment, err error) {

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"voltra.dev/voltra/internal/limitedjson"
 	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
 )
@@ -19,7 +20,9 @@ import (
 const (
 	// maxResponseBytes exceeds a full page, and a certificate of 10,000 validators in base64, as an EncryptedResponse.
 	maxResponseBytes = 6 << 20
-	requestTimeout   = 30 * time.Second
+	// maxElementCount exceeds a full page whose payments each have their own checkpoint and a path of 32 hashes.
+	maxElementCount = 64 * MaxPageSize
+	requestTimeout  = 30 * time.Second
 	// A request that gets status 429 or 503 is made up to maxAttempts times, retryDelay apart.
 	maxAttempts = 10
 	retryDelay  = time.Second
@@ -165,7 +168,7 @@ func getAccountPath(address payment.Address, route string) string {
 func fetchJSON[T any](ctx context.Context, c *Client, path string, query url.Values) (*T, error) {
 	return fetchValue(ctx, c, path, query, Authorization.DecryptResponse, func(body []byte) (*T, error) {
 		result := new(T)
-		return result, json.Unmarshal(body, result)
+		return result, limitedjson.Unmarshal(body, result, maxElementCount)
 	})
 }
 

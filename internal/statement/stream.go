@@ -4,13 +4,13 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"time"
 
+	"voltra.dev/voltra/internal/limitedjson"
 	"voltra.dev/voltra/internal/trust"
 	"voltra.dev/voltra/payment"
 )
@@ -129,7 +129,7 @@ func scanEvent(lines *bufio.Scanner, authorization Authorization) (*Event, error
 				return nil, err
 			}
 			event := new(Event)
-			return event, json.Unmarshal(plaintext, event)
+			return event, limitedjson.Unmarshal(plaintext, event, maxElementCount)
 		}
 	}
 	if err := lines.Err(); err != nil {

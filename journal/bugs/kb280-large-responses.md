@@ -18,8 +18,13 @@ TypeScript also bounds the length of attestations and of a certificate's fields.
 
 **Cost.** The rate limit also applies to the receipts of a network of 2,000 validators or more. A faulty gateway still costs each wait up to 128 KiB per request.
 
-**Not covered.** A wallet's search of an archive decodes up to 1 MiB in `internal/statement`, which counts no elements. Forged receipts without attestations are not paced across waits. Neither was measured.
-A model reviewer's gateway answered 100 waits in chunks of one byte, and TypeScript's submissions took up to 4.2 s. A limit of 4,096 chunks was built and undone, because they still took 4.3 and 5.4 s. The cost is probably inside `fetch`.
+**Later fixes.** One page of an archive decoded to 200,000 entries, so both SDKs now count its elements too.
+Forged receipts without attestations are paced like forged attestations: 30 waits had fetched 1,237 in 10 s in Go, and 374 in 3 s in TypeScript.
+
+**Still open.** A model reviewer's gateway answered 100 waits in chunks of one byte, and TypeScript's submissions took up to 4.2 s. A limit of 4,096 chunks was built and undone, because they still took 4.3 and 5.4 s. The cost is inside `fetch`: Node.js 20 took 26 to 123 ms for 100,000 such chunks, and passed them on as 10 to 13, so the SDK cannot recognize them.
+With 100 loops of such requests, five timers of 20 ms were late by a median of 1.5 s. If each body was cancelled after its first part, that was 0.27 s, but honest responses have several parts too.
+Pauses of up to 10 s between the requests gave 0.09 s, and still 2.6 s for the first ones (one run each).
 The reviewer saw no honest response refused or slowed, with 5 or 130 validators.
 
-**Tests.** `client/response_limits_test.go`; in `clients/typescript/test`, the last three of `faulty_gateway.test.js`, and the last of `receipt.test.js` and of `wait.test.js`.
+**Tests.** `client/response_limits_test.go` and `TestArchivePageWithManyElementsIsNotDecoded`; in `clients/typescript/test`, those about elements, throttling and pacing in `faulty_gateway.test.js`, `history.test.js`, `receipt.test.js` and `wait.test.js`.
+"waits read few useless bytes of a gateway" is expected to fail.

@@ -55,21 +55,21 @@ async function readText(url: string, body: ReadableStream<Uint8Array>, signal: A
   return text;
 }
 
-/** The count is an upper bound, because it includes the characters in strings. */
-function checkElementCount(text: string): void {
+/** Is JSON.parse for at most maxElementCount elements. The count is an upper bound, because it includes the characters in strings. */
+export function parseLimitedJson<T>(text: string, maxElementCount = MAX_ELEMENT_COUNT): T {
   let elementCount = 0;
   for (const delimiter of ",[{") {
     for (let index = text.indexOf(delimiter); index >= 0; index = text.indexOf(delimiter, index + 1)) {
-      if (++elementCount > MAX_ELEMENT_COUNT) throw new RangeError(`response exceeds ${MAX_ELEMENT_COUNT} JSON elements`);
+      if (++elementCount > maxElementCount) throw new RangeError(`response exceeds ${maxElementCount} JSON elements`);
     }
   }
+  return JSON.parse(text);
 }
 
 /** The page of a proxy or of a captive portal counts as an empty body, so that its status and Retry-After apply. */
 function parseBody(text: string, status: number): JsonResponse["body"] {
   try {
-    checkElementCount(text);
-    return JSON.parse(text) ?? {};
+    return parseLimitedJson<JsonResponse["body"] | null>(text) ?? {};
   } catch (error) {
     if (status === 429 || status >= 500 || error instanceof SyntaxError) return {};
     throw error;

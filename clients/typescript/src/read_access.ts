@@ -1,11 +1,14 @@
 // The authorization of a request to an archive, and the decryption of its response. internal/statement does the same.
 import { decodeAddress, encodeAddress } from "./address.js";
 import { type Bytes, concatenateBytes, decodeBase64, decodeHex, encodeHex, encodeText } from "./bytes.js";
+import { parseLimitedJson } from "./http.js";
 import type { Network } from "./network.js";
 import { Key } from "./payment.js";
 
 const GRANT_PATTERN = /^voltra-grant:([0-9a-f]{64})\.(\w+)\.(\d{1,12})\.([0-9a-f]{64})\.([0-9a-f]{128})\.([0-9a-f]{64})$/;
 const SIGNATURE_LIFETIME_SECONDS = 300;
+/** Exceeds a full page whose payments each have their own checkpoint and a path of 32 hashes. */
+const MAX_PAGE_ELEMENT_COUNT = 64_000;
 /** HPKE (RFC 9180) in base mode, with X25519, HKDF-SHA256 and AES-128-GCM. */
 const KEM_SUITE = concatenateBytes(encodeText("KEM"), [0, 32]);
 const HPKE_SUITE = concatenateBytes(encodeText("HPKE"), [0, 32, 0, 1, 0, 1]);
@@ -70,7 +73,10 @@ export class ReadAccess {
     const signature = await this.key.signText("history/2", `${this.networkId} ${this.address} ${expiresAt} ${encodeHex(responseKey)} ${target}`);
     return {
       header: `${this.headerPrefix}${expiresAt}.${signature}.${encodeHex(responseKey)}`,
-      decryptResponse: async (text) => JSON.parse(new TextDecoder().decode(await decryptMessage(privateKey, responseKey, decodeBase64(JSON.parse(text).ciphertext)))),
+      decryptResponse: async (text) => {
+        const plaintext = await decryptMessage(privateKey, responseKey, decodeBase64(parseLimitedJson<{ ciphertext: string }>(text).ciphertext));
+        return parseLimitedJson(new TextDecoder().decode(plaintext), MAX_PAGE_ELEMENT_COUNT);
+      },
     };
   }
 }

@@ -2,6 +2,7 @@
 import { decodeAddress, encodeAddress } from "./address.js";
 import type { AttestationProof } from "./attestors.js";
 import { decodeHex, encodeHex } from "./bytes.js";
+import { InvalidReceiptError } from "./errors.js";
 import { sanitizeCode, waitMillis } from "./http.js";
 import { type Payment, type Sale, computePaymentId } from "./payment.js";
 import { RejectionError } from "./polls.js";
@@ -33,22 +34,22 @@ export interface SaleQuery {
 }
 
 export const MAX_SALE_PAYMENTS = 16;
-/** Limits the rate at which all waits check the invalid attestations of one gateway. */
+/** Limits the rate at which all waits check the invalid proofs of one gateway. */
 const FORGED_PROOF_DELAY_MILLIS = 100;
 /** Each request waits this long, after which an unused gateway replaces a reporting one. */
 export const SLICE_MILLIS = 3000;
 
 export class ClaimVerifier {
-  /** proofQueues holds the end of the queued verifications of each gateway that has sent invalid attestations. */
+  /** proofQueues holds the end of the queued verifications of each gateway that has sent an invalid proof. */
   constructor(private readonly context: SubmissionContext, private readonly proofQueues: Map<string, Promise<void>>, private readonly sale: Sale, private readonly start?: SaleStart) {}
 
-  /** Once a gateway has sent invalid attestations, all waits check its claims one at a time, and pause after a failure. */
+  /** Once a gateway has sent an invalid proof, all waits check its claims one at a time, and pause after a failure. */
   verifyPacedClaim(claim: ReceivedPayment, attestations: AttestationProof, signal: AbortSignal): Promise<void> {
     const queues = this.proofQueues;
     const queue = queues.get(claim.gateway);
     if (!queue) {
       return this.#verifyClaim(claim, attestations, signal).catch((error) => {
-        if (attestations.text && !queues.has(claim.gateway)) queues.set(claim.gateway, Promise.resolve());
+        if ((attestations.text || error instanceof InvalidReceiptError) && !queues.has(claim.gateway)) queues.set(claim.gateway, Promise.resolve());
         throw error;
       });
     }

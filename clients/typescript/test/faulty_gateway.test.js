@@ -7,6 +7,7 @@ import { Attempt } from "../dist/attempt.js";
 import { Client, computePaymentId } from "../dist/index.js";
 import { Ranking } from "../dist/ranking.js";
 import { attestOutcome, network, payer, sale, startGateways } from "./fixture.js";
+import { expectFailure } from "./known_bug.js";
 
 const ACCOUNT_BODY = JSON.stringify({ network_id: network.id, balance: "5", next_sequence: "2" });
 
@@ -89,3 +90,13 @@ test("large responses of one gateway are throttled", async (context) => {
   await Promise.all(Array.from({ length: 4 }, () => client.getUnverifiedAccount(payer.address, { timeoutMillis: 60_000 })));
   assert.ok(performance.now() - startMillis > 1500);
 });
+
+// fetch hides the chunks of a body, and one of a single byte costs as much as a large one. So only a limit on the useless bytes bounds the processor time.
+test("waits read few useless bytes of a gateway", (context) => expectFailure(context, "KB280", /useless bytes/, async () => {
+  const body = JSON.stringify({ network_id: network.id, payments: [] }).padEnd(100_000);
+  let byteCount = 0;
+  const stop = new AbortController();
+  const client = await startClient(context, ["faulty"], (response) => (response.end(body), (byteCount += body.length) > 2e6 && stop.abort()));
+  await assert.rejects(Promise.any(Array.from({ length: 10 }, () => client.waitForPayments(sale, { timeoutMillis: 10_000, signal: stop.signal }))));
+  assert.ok(byteCount <= 2e6, `${byteCount} useless bytes`);
+}));

@@ -2,8 +2,8 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ArchiveReader } from "../dist/history.js";
 import { followHistory } from "../dist/history_follower.js";
-import { Client, HistoryReplacedError } from "../dist/index.js";
-import { certifyHeader, network } from "./fixture.js";
+import { Client, HistoryReplacedError, ReadAccess } from "../dist/index.js";
+import { certifyHeader, network, payer } from "./fixture.js";
 
 const [ARCHIVE, OTHER] = ["http://archive.invalid", "http://other.invalid"];
 const createHistory = (number, openingRoot, closingRoot) => ({ opening: { checkpoint: number, snapshotRoot: openingRoot }, closing: { checkpoint: number + 1, snapshotRoot: closingRoot }, payments: [] });
@@ -84,4 +84,12 @@ test("each 64 KiB of an event restart the timeout (KB1752)", async (context) => 
     return restartTimeout.mock.callCount();
   };
   assert.equal((await countRestarts(640)) - (await countRestarts(60)), 10);
+});
+
+test("a page with many elements is not parsed", async (context) => {
+  const { decryptResponse } = await ReadAccess.useKey(network, payer).authorizeRequest("/v1/archive");
+  const ciphertext = Buffer.alloc(64, 9).toString("base64");
+  await assert.rejects(decryptResponse(JSON.stringify({ ciphertext, padding: Array(2000).fill({}) })), /exceeds 1024 JSON elements/);
+  context.mock.method(crypto.subtle, "decrypt", async () => Buffer.from(JSON.stringify({ payments: Array(200_000).fill({}) })));
+  await assert.rejects(decryptResponse(JSON.stringify({ ciphertext })), /exceeds 64000 JSON elements/);
 });

@@ -176,3 +176,15 @@ test("KB2005: a wait reports each old payment of one answer", async (context) =>
   }]);
   assert.deepEqual((await new Client({ network, gateways }).waitForPayments(sale)).map(({ paymentId }) => paymentId), ids);
 });
+
+test("the forged receipts of a gateway are paced across waits", async (context) => {
+  let receiptCount = 0;
+  const claim = { payer: payer.address, sequence: "0", amount: "350", expires_at: "2096-10-02T07:06:40Z", epoch: 7 };
+  const gateways = await startGateways(context, [({ pathname }) => {
+    if (pathname.endsWith("/receipt")) return receiptCount++, buildReceipt("00".repeat(32), 0);
+    return pathname.includes("/sales/") ? { payments: [claim] } : { network_id: network.id };
+  }]);
+  const client = new Client({ network, gateways });
+  await Promise.all(Array.from({ length: 30 }, () => assert.rejects(client.waitForPayments(sale, { timeoutMillis: 3000 }))));
+  assert.ok(receiptCount < 100, `${receiptCount} receipts`);
+});
