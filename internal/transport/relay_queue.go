@@ -91,7 +91,7 @@ func (q *relayQueue) pushPacket(self protocol.ValidatorIndex, packet relayedPack
 	earlierHops := packet.hops[:slices.Index(packet.hops, self)]
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if !q.admitPacket(earlierHops[len(earlierHops)-1], packet) {
+	if !q.admitPacket(self, earlierHops, packet) {
 		return 1
 	}
 	keys := slices.Clone(earlierHops)
@@ -108,12 +108,20 @@ func (q *relayQueue) pushPacket(self protocol.ValidatorIndex, packet relayedPack
 	return droppedCount
 }
 
-// admitPacket bounds the rate of insertions, which run on the receiver goroutine. A packet needs no tokens if it fits,
-// or if the branch of previousHop is below half the mean size. Drops take from the largest branch, so the rate of popPacket bounds both cases.
-func (q *relayQueue) admitPacket(previousHop protocol.ValidatorIndex, packet relayedPacket) bool {
-	branch := q.nodes[relayNodeKey{&q.root, previousHop}]
-	return q.root.costBytes+packet.getCostBytes() <= maxRelayQueueBytes || branch == nil || 2*branch.costBytes*len(q.root.byCost) < q.root.costBytes ||
+// admitPacket bounds the rate of insertions, which run on the receiver goroutine. A packet needs no tokens if it fits, or if the branch of
+// the previous hop is small. Nor does that hop's own packet if those have a small part of its branch; it could forge any number of other parts.
+// Drops take from the largest branch, so the rate of popPacket and the tokens bound these cases.
+func (q *relayQueue) admitPacket(self protocol.ValidatorIndex, earlierHops hopList, packet relayedPacket) bool {
+	previousHop := earlierHops[len(earlierHops)-1]
+	return q.root.costBytes+packet.getCostBytes() <= maxRelayQueueBytes || q.isSmallChild(&q.root, previousHop) ||
+		len(earlierHops) == 1 && q.isSmallChild(q.nodes[relayNodeKey{&q.root, previousHop}], self) ||
 		q.overflowBucket.takeTokens(packet.arrivalTime, relayOverflowLimit, packet.getCostBytes())
+}
+
+// isSmallChild reports whether the child for hop is below half the mean size of the children of parent.
+func (q *relayQueue) isSmallChild(parent *relayQueueNode, hop protocol.ValidatorIndex) bool {
+	child := q.nodes[relayNodeKey{parent, hop}]
+	return child == nil || 2*child.costBytes*len(parent.byCost) < parent.costBytes
 }
 
 func (q *relayQueue) isEmpty() bool {

@@ -162,23 +162,32 @@ func TestFloodCausesBoundedInsertions(t *testing.T) {
 	require.Equal(t, 100*minMessageCostBytes, relayed.nodes[relayNodeKey{&relayed.root, 0}].costBytes, "queued bytes of validator 0")
 }
 
-// Validator 9 floods a congested relay both directly and through validator 0.
+// KB2163.
 func TestTwoFloodsTakeNoShareOfAnotherOrigin(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB2163", "forwarded envelopes of validator 0") {
+	checkRouteBesideTwoFloods(t, hopList{0, 1, 2})
+}
+
+func TestTwoFloodsTakeNoShareOfARouteWithTwoRelays(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2163", "forwarded envelopes of validator 3") {
 		return
 	}
+	checkRouteBesideTwoFloods(t, hopList{3, 0, 1, 2})
+}
+
+// checkRouteBesideTwoFloods lets validator 9 flood a congested relay both directly and through validator 0.
+func checkRouteBesideTwoFloods(t *testing.T, honest hopList) {
 	f, honestCount := newRelayFixture(), 0
 	flood := slices.Concat(slices.Repeat([][]byte{f.createEnvelope(9, hopList{9, 1, 2})}, 200), slices.Repeat([][]byte{f.createEnvelope(0, hopList{9, 0, 1, 2})}, 60))
 	for step := range 300 {
 		envelopes := flood
 		if step%4 == 0 && step < 280 {
-			envelopes = append(slices.Clip(flood), f.createEnvelope(0, hopList{0, 1, 2}))
+			envelopes = append(slices.Clip(flood), f.createEnvelope(0, honest))
 		}
 		for _, route := range f.forwardEnvelopes(time.Second, envelopes...) {
-			if route[0] == 0 {
+			if route[0] == honest[0] {
 				honestCount++
 			}
 		}
 	}
-	require.Equal(t, 280/4, honestCount, "forwarded envelopes of validator 0")
+	require.Equal(t, 280/4, honestCount, "forwarded envelopes of validator %d", honest[0])
 }

@@ -26,6 +26,31 @@ type routeEcho struct {
 	hops hopList
 	// isLossy means that the data packets before that search have had a loss; see measureLoss.
 	isLossy bool
+	// isLossHeavy means that this was over a quarter of those since the search before.
+	isLossHeavy bool
+}
+
+// searchHistory recognizes the searches of one process that a relay has repeated or withheld.
+type searchHistory struct {
+	highestID uint64
+	// The search with anchorID has had the shortest delay. It arrived at anchorTime.
+	anchorID   uint64
+	anchorTime time.Duration
+}
+
+// recordSearch reports whether id is the highest so far, and whether it has then arrived within routeSuspectAge of the shortest delay.
+func (h *searchHistory) recordSearch(now time.Duration, id uint64) (isNew, isRecent bool) {
+	const clockDriftDivisor = 1024
+	if id <= h.highestID {
+		return false, false
+	}
+	elapsed := now - h.anchorTime
+	delay := elapsed - elapsed/clockDriftDivisor - time.Duration(id-h.anchorID)
+	if h.highestID == 0 || delay <= 0 {
+		h.anchorID, h.anchorTime, delay = id, now, 0
+	}
+	h.highestID = id
+	return true, delay <= routeSuspectAge
 }
 
 // encodeSearch pads search, so that a route which passes it also passes the largest envelope.
@@ -35,14 +60,15 @@ func (t *Transport) encodeSearch(target *peer, search routeSearch) []byte {
 	for _, field := range []uint64{search.id, search.sentCount, uint64(search.sessionID), search.echo.id} {
 		packet = binary.AppendUvarint(packet, field)
 	}
-	return t.appendMAC(target, wire.AppendBool(appendHops(packet, search.echo.hops), search.echo.isLossy)[:size-macBytes])
+	packet = wire.AppendBool(wire.AppendBool(appendHops(packet, search.echo.hops), search.echo.isLossy), search.echo.isLossHeavy)
+	return t.appendMAC(target, packet[:size-macBytes])
 }
 
 func (r *receiver) handleRouteSearch(hops hopList, packet []byte) (isValid bool) {
 	origin, content := r.authenticateSender(packet)
 	reader := wire.NewReader(content)
 	search := routeSearch{id: reader.ReadUvarint(), sentCount: reader.ReadUvarint(), sessionID: uint32(reader.ReadUvarint()),
-		echo: routeEcho{id: reader.ReadUvarint(), hops: readHops(&reader), isLossy: reader.ReadBool()}}
+		echo: routeEcho{id: reader.ReadUvarint(), hops: readHops(&reader), isLossy: reader.ReadBool(), isLossHeavy: reader.ReadBool()}}
 	if origin == nil || reader.HasFailed() {
 		return false
 	}

@@ -46,12 +46,15 @@ type routeState struct {
 	// echoedID is that of the search which has proven the route.
 	echoedID uint64
 	isLossy  bool
+	suspects relaySuspects
 
 	// inbound is the echo for the peer. It is valid until inboundExpiry.
 	inbound       routeEcho
 	inboundExpiry time.Duration
 	// sharedSessionExpiry is routeSuspectAge after the last search from a process that has a session with this one.
 	sharedSessionExpiry time.Duration
+	// unsharedSearchExpiry is routeLifetime after the last search from any other process. Until then, a repeated search counts for nothing.
+	unsharedSearchExpiry time.Duration
 	// The next losses are computed from these searches.
 	shortWindowStart, longWindowStart lossSample
 }
@@ -72,7 +75,8 @@ func (s *routeState) measureLoss(sample lossSample) {
 	if sentCount < minLossSampleCount {
 		return
 	}
-	s.inbound.isLossy, s.shortWindowStart = sample.countLostSince(s.shortWindowStart) > int64(sentCount/4), sample
+	s.inbound.isLossHeavy, s.shortWindowStart = sample.countLostSince(s.shortWindowStart) > int64(sentCount/4), sample
+	s.inbound.isLossy = s.inbound.isLossHeavy
 	if s.inbound.isLossy || sample.time-s.longWindowStart.time >= longLossWindow {
 		s.inbound.isLossy = s.inbound.isLossy || sample.countLostSince(s.longWindowStart) >= minLossSampleCount
 		s.longWindowStart = sample
@@ -165,7 +169,7 @@ func (r *router) sendSearches(now time.Duration, remote *peer) {
 		routes = append(routes, r.skipRelays(present))
 	}
 	if !isFresh || state.isLossy && len(routes) > 0 {
-		if drawn := r.drawRoute(state, direct, isFresh); drawn != nil {
+		if drawn := r.drawRoute(state, direct, isFresh); drawn != nil && (!isFresh || state.suspects.allowsReplacement(now, present, drawn)) {
 			routes = append(routes, drawn)
 		}
 	}
@@ -206,11 +210,15 @@ func (r *router) handleArrival(now time.Duration, arrival searchArrival) {
 	}
 	remote, state, search := arrival.origin, &r.states[arrival.origin.index], arrival.search
 	// A second process with the peer's key must not replace the echo for the one that has the session.
-	shared, _ := remote.findSession(search.sessionID)
-	// A relay can repeat a search after its process has stopped, so only a new ID shows that the session is still shared.
-	isShared, wasShared := shared != nil && search.id > shared.highestSearchID, now < state.sharedSessionExpiry
-	if isShared {
-		shared.highestSearchID = search.id
+	isShared, wasShared := false, now < state.sharedSessionExpiry
+	if shared, _ := remote.findSession(search.sessionID); shared != nil {
+		// A relay can deliver a search after its process has stopped, so only a recent one shows that the session is still shared.
+		var isNew bool
+		if isNew, isShared = shared.searches.recordSearch(now, search.id); !isNew && now < state.unsharedSearchExpiry {
+			return
+		}
+	} else {
+		state.unsharedSearchExpiry = now + routeLifetime
 	}
 	if wasShared && !isShared || isShared == wasShared && search.id <= state.inbound.id && now < state.inboundExpiry {
 		return
@@ -240,6 +248,7 @@ func (r *router) applyEcho(now time.Duration, remote *peer, echo routeEcho) {
 		return
 	}
 	state.echoedID, state.isLossy, state.failureCount = echo.id, echo.isLossy, 0
+	state.suspects.recordEcho(now, now-time.Duration(r.getSearchID(now)-echo.id), echo)
 	if len(hops.listRelays()) > 0 {
 		r.lastRelays = hops.listRelays()
 	}

@@ -233,9 +233,6 @@ func TestRouteWithoutLossIsKept(t *testing.T) {
 
 // Every route loses a tenth of the data, and validator 4 drops all of it.
 func TestRelayThatHasDroppedDataIsNotDrawnAgain(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB2065", "packets that validator 4 has dropped after a minute") {
-		return
-	}
 	f, droppedCount := newRouterFixture(5, 1, func(from, to int) bool { return from+to != 1 }), 0
 	f.runTraffic(func(tick int) bool {
 		isDropped := !f.isReachable(0, 1, 4)
@@ -294,6 +291,45 @@ func TestReplayedSearchDoesNotReplaceTheEcho(t *testing.T) {
 			require.True(t, remote.isSessionUnshared.Load())
 		}
 	}
+}
+
+// restartBehindRelay returns the last time at which validator 1 has not echoed the search of the restarted validator 0.
+// Validator 2 delivers the search of the earlier process that getEarlierSearch returns, in each tick.
+func restartBehindRelay(clockOffset time.Duration, getEarlierSearch func(now time.Duration) routeSearch) (blockedUntil time.Duration) {
+	target := newRouterFixture(4, 1, cutRingLinks(4, 1)).receivers[1]
+	remote := &target.peers[0]
+	remote.current.Store(&session{id: 7, version: wire.Version10})
+	remote.isUnanswered.Store(true)
+	for now := time.Second; now < 2*time.Minute; now += probeTickInterval {
+		target.router.handleArrival(now, searchArrival{hops: hopList{0, 2, 1}, origin: remote, search: getEarlierSearch(now)})
+		target.router.handleArrival(now, searchArrival{hops: hopList{0, 3, 1}, origin: remote, search: routeSearch{id: uint64(time.Hour + clockOffset + now)}})
+		if target.router.states[0].inbound.hops[1] != 3 {
+			blockedUntil = now
+		}
+	}
+	return blockedUntil
+}
+
+// KB2161. The relay has withheld a burst of searches, and delivers one every 2 s.
+func TestWithheldSearchesDoNotReplaceTheEcho(t *testing.T) {
+	blockedUntil := restartBehindRelay(0, func(now time.Duration) routeSearch {
+		return routeSearch{id: uint64(59*time.Minute + now/(2*time.Second)*probeTickInterval), sessionID: 7}
+	})
+	require.Less(t, blockedUntil, 10*time.Second)
+}
+
+// KB2161.
+func TestReplayedSearchBlocksNoProcessWithAnEarlierClock(t *testing.T) {
+	blockedUntil := restartBehindRelay(-10*time.Minute, func(time.Duration) routeSearch { return routeSearch{id: uint64(time.Hour), sessionID: 7} })
+	require.Less(t, blockedUntil, 10*time.Second)
+}
+
+func TestSearchFromBeforeTheSessionBlocksNoProcessWithAnEarlierClock(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2161", "time without an echo") {
+		return
+	}
+	blockedUntil := restartBehindRelay(-10*time.Minute, func(time.Duration) routeSearch { return routeSearch{id: uint64(time.Hour)} })
+	require.Less(t, blockedUntil, 10*time.Second, "time without an echo")
 }
 
 // KB1810.

@@ -49,8 +49,8 @@ type session struct {
 	inbound directionCipher
 	window  replayWindow
 
-	// highestSearchID is that of the peer's searches which have named this session. The router owns it.
-	highestSearchID uint64
+	// searches describes the peer's searches which have named this session. The router owns it.
+	searches searchHistory
 }
 
 // sealPacket fills in the header of packet, whose frames start at dataHeaderBytes, and encrypts it in place.

@@ -6,6 +6,10 @@
 
 **Fix.** Each session keeps the highest ID of the searches that have named it. Only a higher one shows that its process still runs.
 
-**Limit.** From the code, not measured: a relay gains 3 s for each search that it has withheld after the last one that arrived. If the clock is set back at the restart, a replay can win until the clock has caught up.
+**Further triggers.** In virtual time, a relay blocked the echo for the whole test of 2 minutes in two more ways. It delivered withheld searches one by one, or the clock was set back at the restart, so that the replay had the highest ID.
+A search now shows a running process only if its delay is within 3 s of the shortest one in its session. And a repeated search of a session counts for nothing while another process searches.
 
-**Test.** `TestReplayedSearchDoesNotReplaceTheEcho`.
+**Still open.** A search from before the earlier process's session names none. After the clock has been set back beyond it, nothing in that search tells it from a new one.
+
+**Tests.** `TestReplayedSearchDoesNotReplaceTheEcho`, `TestWithheldSearchesDoNotReplaceTheEcho`, `TestReplayedSearchBlocksNoProcessWithAnEarlierClock`.
+`TestSearchFromBeforeTheSessionBlocksNoProcessWithAnEarlierClock` is expected to fail.
