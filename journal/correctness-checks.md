@@ -67,7 +67,7 @@ Reviewers compared each replaced test with its original, and two rejected change
 
 These come from reading, or from one tester's observation.
 
-- Private batches just under the limit of KB134 fail up to a fifth of the reads. Its worst case right after a restart of all validators was not reached.
+- Private batches just under the limit of KB134 failed up to a fifth of the reads before the fix of [KB1445](bugs/kb1445-private-batches.md). Its worst case right after a restart of all validators was not reached.
 - Private entries during an outage of 38 of 130 validators delayed 3 of 20 payments beyond 2 s.
 - After minutes of 70% loss or of slow disks, the view is about 20, so absent leaders could delay checkpoints as in KB210. The diagnosis calls that loss `outbound_udp_blocked`.
 - One-way links in a ring block the checkpoints, although each validator hears a quorum.

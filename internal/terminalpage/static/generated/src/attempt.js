@@ -110,7 +110,7 @@ export class Attempt {
                 return readyTime;
             if (this.#requestCount > 0 && this.#options.ranking.isRetryHeld(gateway, now, [...this.#inFlight.keys()], paymentId))
                 return now + RETRY_DELAY_MILLIS;
-            if (this.#requestCount > 0 && !this.#options.ranking.takeRequest(paymentId) && !this.#options.ranking.takeReserve([...this.#inFlight.keys()], now, paymentId)) {
+            if (this.#requestCount > 0 && !this.#takeFurtherRequest(now)) {
                 for (const [awaited, { sendMillis }] of this.#inFlight)
                     this.#options.ranking.demoteIfFailed(awaited, sendMillis, now);
                 if (this.#inFlight.size > 0)
@@ -124,6 +124,10 @@ export class Attempt {
             this.#startRequest(gateway, now, deadline);
         }
         return Infinity;
+    }
+    #takeFurtherRequest(now) {
+        const [{ ranking, paymentId }, awaited] = [this.#options, [...this.#inFlight.keys()]];
+        return ranking.takeRequest(paymentId) || ranking.takeReserve(awaited, now, paymentId) || (this.#requestCount === 1 && ranking.takeFirstFailover(awaited, now, paymentId));
     }
     #startRequest(gateway, now, deadline) {
         this.#lastSendMillis = now;

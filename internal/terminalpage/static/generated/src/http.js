@@ -30,19 +30,19 @@ async function readText(url, body, signal) {
     await body.pipeTo(new WritableStream({ write }), { signal });
     return text;
 }
-function checkElementCount(text) {
+export function parseLimitedJson(text, maxElementCount = MAX_ELEMENT_COUNT) {
     let elementCount = 0;
     for (const delimiter of ",[{") {
         for (let index = text.indexOf(delimiter); index >= 0; index = text.indexOf(delimiter, index + 1)) {
-            if (++elementCount > MAX_ELEMENT_COUNT)
-                throw new RangeError(`response exceeds ${MAX_ELEMENT_COUNT} JSON elements`);
+            if (++elementCount > maxElementCount)
+                throw new RangeError(`response exceeds ${maxElementCount} JSON elements`);
         }
     }
+    return JSON.parse(text);
 }
 function parseBody(text, status) {
     try {
-        checkElementCount(text);
-        return JSON.parse(text) ?? {};
+        return parseLimitedJson(text) ?? {};
     }
     catch (error) {
         if (status === 429 || status >= 500 || error instanceof SyntaxError)

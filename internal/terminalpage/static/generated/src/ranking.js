@@ -11,6 +11,7 @@ const MAX_REQUEST_BALANCE = 32;
 const MAX_UNRESTRICTED_CHARGES = 8;
 const PROTECTED_BALANCE = MAX_REQUEST_BALANCE / 2;
 const MAX_CHARGED_PAYMENT_COUNT = 1024;
+const FIRST_FAILOVER_INTERVAL_MILLIS = 1000;
 const PAYMENT_CREDIT = 0.1;
 const ON_TIME_CREDIT = 0.4;
 const ON_TIME_FACTOR = 2;
@@ -37,6 +38,7 @@ export class Ranking {
     #requestBalance = MAX_REQUEST_BALANCE;
     #reserveBalance = MAX_REQUEST_BALANCE;
     #chargeCounts = new Map();
+    #firstFailoverMillis = -Infinity;
     constructor(gateways) {
         this.gateways = gateways;
         this.overload = new OverloadMeter(gateways.length);
@@ -151,9 +153,19 @@ export class Ranking {
         const oldestMillis = this.#unanswered.get(gateway)?.[0] ?? Infinity;
         return Math.min(this.getSilenceMillis(gateway), Math.max(oldestMillis + delayMillis, sendMillis + delayMillis / 2));
     }
-    #mayTakeReserve(awaitedGateways, nowMillis, paymentId) {
+    #awaitsSilentGateway(awaitedGateways, nowMillis) {
         const silentCount = awaitedGateways.filter((gateway) => this.getSilenceMillis(gateway) <= nowMillis).length;
-        return this.#mayCharge(this.#reserveBalance, paymentId) && silentCount > 0 && awaitedGateways.length - silentCount <= 1;
+        return silentCount > 0 && awaitedGateways.length - silentCount <= 1;
+    }
+    #mayTakeReserve(awaitedGateways, nowMillis, paymentId) {
+        return this.#mayCharge(this.#reserveBalance, paymentId) && this.#awaitsSilentGateway(awaitedGateways, nowMillis);
+    }
+    takeFirstFailover(awaitedGateways, nowMillis, paymentId = "") {
+        if (this.#chargeCounts.has(paymentId) || nowMillis - this.#firstFailoverMillis < FIRST_FAILOVER_INTERVAL_MILLIS || !this.#awaitsSilentGateway(awaitedGateways, nowMillis))
+            return false;
+        this.#firstFailoverMillis = nowMillis;
+        this.#recordCharge(paymentId);
+        return true;
     }
     takeReserve(awaitedGateways, nowMillis, paymentId) {
         if (!this.#mayTakeReserve(awaitedGateways, nowMillis, paymentId))

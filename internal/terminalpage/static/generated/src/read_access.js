@@ -1,8 +1,10 @@
 import { decodeAddress, encodeAddress } from "./address.js";
 import { concatenateBytes, decodeBase64, decodeHex, encodeHex, encodeText } from "./bytes.js";
+import { parseLimitedJson } from "./http.js";
 import { Key } from "./payment.js";
 const GRANT_PATTERN = /^voltra-grant:([0-9a-f]{64})\.(\w+)\.(\d{1,12})\.([0-9a-f]{64})\.([0-9a-f]{128})\.([0-9a-f]{64})$/;
 const SIGNATURE_LIFETIME_SECONDS = 300;
+const MAX_PAGE_ELEMENT_COUNT = 64_000;
 const KEM_SUITE = concatenateBytes(encodeText("KEM"), [0, 32]);
 const HPKE_SUITE = concatenateBytes(encodeText("HPKE"), [0, 32, 0, 1, 0, 1]);
 const HPKE_INFO = encodeText("voltra/history/2");
@@ -58,7 +60,10 @@ export class ReadAccess {
         const signature = await this.key.signText("history/2", `${this.networkId} ${this.address} ${expiresAt} ${encodeHex(responseKey)} ${target}`);
         return {
             header: `${this.headerPrefix}${expiresAt}.${signature}.${encodeHex(responseKey)}`,
-            decryptResponse: async (text) => JSON.parse(new TextDecoder().decode(await decryptMessage(privateKey, responseKey, decodeBase64(JSON.parse(text).ciphertext)))),
+            decryptResponse: async (text) => {
+                const plaintext = await decryptMessage(privateKey, responseKey, decodeBase64(parseLimitedJson(text).ciphertext));
+                return parseLimitedJson(new TextDecoder().decode(plaintext), MAX_PAGE_ELEMENT_COUNT);
+            },
         };
     }
 }

@@ -1,5 +1,6 @@
 import { decodeAddress, encodeAddress } from "./address.js";
 import { decodeHex, encodeHex } from "./bytes.js";
+import { InvalidReceiptError } from "./errors.js";
 import { sanitizeCode, waitMillis } from "./http.js";
 import { computePaymentId } from "./payment.js";
 import { RejectionError } from "./polls.js";
@@ -26,7 +27,7 @@ export class ClaimVerifier {
         const queue = queues.get(claim.gateway);
         if (!queue) {
             return this.#verifyClaim(claim, attestations, signal).catch((error) => {
-                if (attestations.text && !queues.has(claim.gateway))
+                if ((attestations.text || error instanceof InvalidReceiptError) && !queues.has(claim.gateway))
                     queues.set(claim.gateway, Promise.resolve());
                 throw error;
             });
