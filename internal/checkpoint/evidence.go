@@ -32,6 +32,8 @@ func GetLaneRules(members *membership.Configuration, applied *ledger.Header, gra
 		MaxBatchRecords:   max(0, ledger.MaxSettledCount-int(settledCount)) / (members.LaneCount * members.MaxEpochBatches),
 		AllowsSecretVoids: !applied.IsVersion2() || epochOffset == 0 && applied.UpgradeNumber == applied.Number,
 		ReleasesNeedTime:  members.ProtocolVersion >= wire.Version10,
+
+		LimitsFreeAccounts: members.ProtocolVersion >= wire.Version10,
 	}
 }
 

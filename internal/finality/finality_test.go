@@ -36,7 +36,10 @@ type watchResult struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	network := createGenesis(t, walletCount)
+	return newFixtureWithGenesis(t, createGenesis(t, walletCount))
+}
+
+func newFixtureWithGenesis(t *testing.T, network *genesis.Genesis) *fixture {
 	f := &fixture{
 		state: ledger.NewState(network, ledger.NewTestWalletAccounts(walletCount)),
 		final: map[payment.ID]uint64{}, outcomes: map[payment.ID]payment.Outcome{}, history: map[payment.Coin]Finalized{},

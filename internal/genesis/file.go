@@ -86,6 +86,7 @@ type genesisJSON struct {
 	TermEpochs            int                           `json:"term_epochs"`
 	ImageInterval         int                           `json:"image_interval"`
 	MinFirstDeposit       uint64                        `json:"min_first_deposit,string"`
+	FreeAccountCount      int                           `json:"free_account_count,omitempty"`
 	Accounts              accountsJSON                  `json:"accounts"`
 	Validators            []Validator                   `json:"validators"`
 }
@@ -100,7 +101,7 @@ func (g *Genesis) MarshalJSON() ([]byte, error) {
 		Version: version, WireVersion: wireVersion, NetworkID: hexBytes(g.NetworkID), TimeMillis: g.TimeMillis,
 		Parameters: g.Parameters, AttestationThresholds: g.AttestationThresholds,
 		LaneCount: g.LaneCount, MaxBatchPayments: g.MaxBatchPayments, MaxEpochBatches: g.MaxEpochBatches,
-		TermEpochs: g.TermEpochs, ImageInterval: g.ImageInterval, MinFirstDeposit: g.MinFirstDeposit,
+		TermEpochs: g.TermEpochs, ImageInterval: g.ImageInterval, MinFirstDeposit: g.MinFirstDeposit, FreeAccountCount: g.FreeAccountCount,
 		Accounts:   accountsJSON{g.Accounts.Count, g.Accounts.TotalSupply, g.Accounts.FileHash},
 		Validators: g.Validators,
 	})
@@ -131,7 +132,7 @@ func Decode(encoded []byte) (*Genesis, error) {
 		WireVersion: cmp.Or(file.WireVersion, wire.Version9), TimeMillis: file.TimeMillis, Validators: file.Validators,
 		Parameters: file.Parameters, AttestationThresholds: file.AttestationThresholds,
 		LaneCount: file.LaneCount, MaxBatchPayments: file.MaxBatchPayments, MaxEpochBatches: file.MaxEpochBatches,
-		TermEpochs: file.TermEpochs, ImageInterval: file.ImageInterval, MinFirstDeposit: file.MinFirstDeposit,
+		TermEpochs: file.TermEpochs, ImageInterval: file.ImageInterval, MinFirstDeposit: file.MinFirstDeposit, FreeAccountCount: file.FreeAccountCount,
 		Accounts: Accounts{file.Accounts.Count, file.Accounts.TotalSupply, file.Accounts.FileHash},
 	}
 	if err := g.Validate(); err != nil {
