@@ -1,6 +1,7 @@
 package attestation
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/receipt"
@@ -63,19 +65,20 @@ func decodeSpendProof(members payment.NetworkID, message []byte) (proof SpendPro
 
 // SpendProofVerifier handles the messages of SpendProof.Encode for an Attestor.
 type SpendProofVerifier struct {
-	attestor *Attestor
-	shared   *peerbudget.Budget
+	attestor         *Attestor
+	getConfiguration func(epoch uint64) *membership.Configuration
+	shared           *peerbudget.Budget
 	// paidAt holds, for each peer with a proof beyond shared, the time at which its share has covered that proof.
 	// A fixed share for each of 2,000 validators would take 10 minutes.
 	paidAt map[protocol.ValidatorIndex]time.Time
 }
 
-// NewSpendProofVerifier returns a SpendProofVerifier.
-func NewSpendProofVerifier(attestor *Attestor) *SpendProofVerifier {
+// NewSpendProofVerifier returns a SpendProofVerifier. getConfiguration is membership.History.GetConfiguration.
+func NewSpendProofVerifier(attestor *Attestor, getConfiguration func(epoch uint64) *membership.Configuration) *SpendProofVerifier {
 	return &SpendProofVerifier{
-		attestor: attestor,
-		shared:   peerbudget.New(peerbudget.Limits{Shared: verifiedProofBytesPerSecond, Period: time.Second}),
-		paidAt:   map[protocol.ValidatorIndex]time.Time{},
+		attestor: attestor, getConfiguration: getConfiguration,
+		shared: peerbudget.New(peerbudget.Limits{Shared: verifiedProofBytesPerSecond, Period: time.Second}),
+		paidAt: map[protocol.ValidatorIndex]time.Time{},
 	}
 }
 
@@ -100,12 +103,13 @@ func (v *SpendProofVerifier) HandleProof(now time.Time, from protocol.ValidatorI
 	}
 	config, members := &v.attestor.config, v.attestor.config.Members
 	proof, rival, isValid := decodeSpendProof(members.NetworkID, slices.Clone(message))
-	if !isValid || len(proof.Receipt.Certificate) > agreement.GetMaxCertificateSize(len(members.Validators)) {
+	if !isValid {
 		return
 	}
+	present, keyring := v.getConfiguration(config.GetHeader().Number+1), protocol.GetCurrentKeyring(config.Keyring)
 	config.Actions.StartJob(protocol.JobService, func() protocol.Completion {
 		spender := lane.NewPayment(members.NetworkID, &payment.Signed{Payment: proof.Spender})
-		_, err := receipt.Verify(members.NetworkID, members.Parameters.Quorum, config.Keyring, spender.ID, &proof.Receipt)
+		err := v.verifyReceipt(present, keyring, spender.ID, &proof.Receipt)
 		return func(now time.Time) {
 			if err == nil { // R6
 				config.Watcher.RecordProvenSpend(finality.Finalized{Payment: &spender, Epoch: proof.Receipt.Epoch})
@@ -113,4 +117,20 @@ func (v *SpendProofVerifier) HandleProof(now time.Time, from protocol.ValidatorI
 			}
 		}
 	})
+}
+
+// verifyReceipt runs in a job. keyring has the keys of present.
+func (v *SpendProofVerifier) verifyReceipt(present *membership.Configuration, keyring protocol.Keyring, id payment.ID, proof *payment.Receipt) error {
+	header, err := receipt.VerifyPath(present.NetworkID, id, proof)
+	if err != nil {
+		return err
+	}
+	signers := v.getConfiguration(header.Number + 1)
+	if maxSize := agreement.GetMaxCertificateSize(len(signers.Validators)); len(proof.Certificate) > maxSize {
+		return fmt.Errorf("certificate has %d bytes, expected at most %d", len(proof.Certificate), maxSize)
+	}
+	if signers.Number < present.Number {
+		return receipt.VerifyEarlierHeader(signers, present, keyring, header, proof.Certificate)
+	}
+	return receipt.VerifyHeader(present.NetworkID, present.Parameters.Quorum, keyring, header, proof.Certificate)
 }

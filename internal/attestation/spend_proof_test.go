@@ -28,6 +28,8 @@ func (f *fixture) applyWithProof(spender *lane.Payment, signerCount int) *SpendP
 	return &SpendProof{Spender: spender.Payment, Receipt: receipt.Build(spender.ID, header, certificate.Encode(), 0, nil)}
 }
 
+func (f *fixture) getConfiguration(uint64) *membership.Configuration { return f.Members }
+
 // takeAttestedStatuses returns the statuses that attestor signs for its open requests.
 func (f *fixture) takeAttestedStatuses(attestor *Attestor) (statuses []payment.Status) {
 	f.RunJobs()
@@ -48,7 +50,7 @@ func TestSpendProofRefusesTheRivalsAndNotTheSpender(t *testing.T) {
 	attestor, spender, rival := NewAttestor(f.config), f.CreatePayment(1), f.CreatePayment(1, validatortest.SetAmount(2))
 	ofOtherCoin := f.CreatePayment(2)
 	f.ApplyCheckpoint(ofOtherCoin)
-	proof, verifier := f.applyWithProof(spender, f.config.Members.Parameters.Quorum), NewSpendProofVerifier(attestor)
+	proof, verifier := f.applyWithProof(spender, f.config.Members.Parameters.Quorum), NewSpendProofVerifier(attestor, f.getConfiguration)
 	for asked, expected := range map[*lane.Payment][]payment.Status{rival: {payment.StatusRefused}, spender: {payment.StatusFinal}, ofOtherCoin: nil} {
 		verifier.HandleProof(f.Now, 5, proof.Encode(&asked.Payment))
 		require.Equal(t, expected, f.takeAttestedStatuses(attestor))
@@ -61,7 +63,7 @@ func TestSpendProofResolvesARequestDuringItsLookup(t *testing.T) {
 	f := newFixture(t)
 	attestor, rival := NewAttestor(f.config), f.CreatePayment(1, validatortest.SetAmount(2))
 	proof := f.applyWithProof(f.CreatePayment(1), f.config.Members.Parameters.Quorum)
-	NewSpendProofVerifier(attestor).HandleProof(f.Now, 5, proof.Encode(&rival.Payment))
+	NewSpendProofVerifier(attestor, f.getConfiguration).HandleProof(f.Now, 5, proof.Encode(&rival.Payment))
 	attestor.HandleRequest(f.Now, 5, EncodeRequest(rival))
 	require.Contains(t, f.takeAttestedStatuses(attestor), payment.StatusRefused)
 }
@@ -70,7 +72,7 @@ func TestInvalidSpendProofGetsNoAttestation(t *testing.T) {
 	for name, missingSignerCount := range map[string]int{"no quorum": 1, "another spender": 0} {
 		f := newFixture(t)
 		attestor, spender, rival := NewAttestor(f.config), f.CreatePayment(1), f.CreatePayment(1, validatortest.SetAmount(2))
-		proof, verifier := f.applyWithProof(spender, f.config.Members.Parameters.Quorum-missingSignerCount), NewSpendProofVerifier(attestor)
+		proof, verifier := f.applyWithProof(spender, f.config.Members.Parameters.Quorum-missingSignerCount), NewSpendProofVerifier(attestor, f.getConfiguration)
 		valid := proof.Encode(&rival.Payment)
 		for length := 1; length < len(valid); length++ {
 			f.Now = f.Now.Add(time.Second)
@@ -87,7 +89,7 @@ func TestInvalidSpendProofGetsNoAttestation(t *testing.T) {
 func TestFloodOfSpendProofsLeavesOtherPeersTheirShare(t *testing.T) {
 	f := newFixture(t)
 	message := f.applyWithProof(f.CreatePayment(1), f.config.Members.Parameters.Quorum).Encode(&payment.Payment{})
-	verifier := NewSpendProofVerifier(NewAttestor(f.config))
+	verifier := NewSpendProofVerifier(NewAttestor(f.config), f.getConfiguration)
 	for range 10_000 {
 		verifier.HandleProof(f.Now, 5, message)
 	}
@@ -101,7 +103,7 @@ func TestFloodOfSpendProofsLeavesOtherPeersTheirShare(t *testing.T) {
 func countAdmittedProofs(t *testing.T, byzantineCount int) (honestCount int) {
 	t.Helper()
 	const proofBytes, durationSeconds = 78_000, 600
-	verifier := NewSpendProofVerifier(&Attestor{config: Config{Members: &membership.Configuration{Validators: make([]membership.Validator, 2000)}}})
+	verifier := NewSpendProofVerifier(&Attestor{config: Config{Members: &membership.Configuration{Validators: make([]membership.Validator, 2000)}}}, nil)
 	totalCount := 0
 	for step := range int64(10 * durationSeconds) {
 		now := time.UnixMilli(100 * step)
@@ -138,7 +140,7 @@ func TestSpendProofOfARangedSpenderCoversOnlyItsCoin(t *testing.T) {
 	f.ApplyCheckpoint(f.CreatePayment(1, validatortest.SetSequence(1)))
 	for sequence, expected := range [][]payment.Status{{payment.StatusRefused}, nil} {
 		proof.Spender.Sequence = uint64(sequence)
-		NewSpendProofVerifier(attestor).HandleProof(f.Now, 5, proof.Encode(&f.CreatePayment(1, validatortest.SetSequence(uint64(sequence))).Payment))
+		NewSpendProofVerifier(attestor, f.getConfiguration).HandleProof(f.Now, 5, proof.Encode(&f.CreatePayment(1, validatortest.SetSequence(uint64(sequence))).Payment))
 		require.Equal(t, expected, f.takeAttestedStatuses(attestor))
 	}
 }
@@ -153,7 +155,7 @@ func TestSpendProofOfARangedSpenderCoversOnlyItsPayerAndRequest(t *testing.T) {
 	ofOtherPayer.Payer = f.CreatePayment(3).Payer
 	ofOtherPayer.Payee = ofOtherPayer.Payer
 	require.Equal(t, paid.GetRequestKey(), ofOtherPayer.GetRequestKey())
-	proof, verifier := f.applyWithProof(paid, f.Members.Parameters.Quorum), NewSpendProofVerifier(attestor)
+	proof, verifier := f.applyWithProof(paid, f.Members.Parameters.Quorum), NewSpendProofVerifier(attestor, f.getConfiguration)
 	for asked, expected := range map[*payment.Payment][]payment.Status{
 		&repeated.Payment: {payment.StatusDuplicate}, &paid.Payment: {payment.StatusFinal}, &ofOtherRequest.Payment: nil, &ofOtherPayer: nil,
 	} {

@@ -21,7 +21,11 @@ const invalidBatchSenderCount = 32
 // GetLaneRules returns the rules of the closing epoch (epochOffset 0) or the open one (1) of the applied snapshot, which has grace.
 // R11: checkpoint e-2 gives the time for epoch e.
 func GetLaneRules(members *membership.Configuration, applied *ledger.Header, grace payment.CaptureGrace, epochOffset int) lane.Rules {
-	settledCount := [2]uint32{applied.PreviousSettledCount, applied.SettledCount}[epochOffset]
+	settledCount, batchCount := [2]uint32{applied.PreviousSettledCount, applied.SettledCount}[epochOffset], members.LaneCount*members.MaxEpochBatches
+	maxBatchRecords := max(0, ledger.MaxSettledCount-int(settledCount)) / batchCount
+	if members.ProtocolVersion >= wire.Version10 {
+		maxBatchRecords = max(maxBatchRecords, ledger.CountReservedRecords(batchCount))
+	}
 	return lane.Rules{
 		NetworkID: members.NetworkID, MaxBatchPayments: members.MaxBatchPayments, MaxEpochBatches: members.MaxEpochBatches,
 		AccountCount: [2]uint32{applied.PreviousAccountCount, applied.AccountCount}[epochOffset],
@@ -29,7 +33,7 @@ func GetLaneRules(members *membership.Configuration, applied *ledger.Header, gra
 
 		CaptureGrace:      grace,
 		TimeFloorMillis:   applied.GetTimeFloorMillis(epochOffset),
-		MaxBatchRecords:   max(0, ledger.MaxSettledCount-int(settledCount)) / (members.LaneCount * members.MaxEpochBatches),
+		MaxBatchRecords:   maxBatchRecords,
 		AllowsSecretVoids: !applied.IsVersion2() || epochOffset == 0 && applied.UpgradeNumber == applied.Number,
 		ReleasesNeedTime:  members.ProtocolVersion >= wire.Version10,
 

@@ -7,6 +7,7 @@ import (
 
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -26,4 +27,13 @@ func TestBatchesOfAnEpochCannotExceedTheFreeSettledRecords(t *testing.T) {
 	header := &ledger.Header{Number: 9, UpgradeNumber: 5, PreviousSettledCount: ledger.MaxSettledCount - 2399, SettledCount: ledger.MaxSettledCount + 800}
 	require.Equal(t, 2, GetLaneRules(members, header, payment.CaptureGrace{}, 0).MaxBatchRecords)
 	require.Zero(t, GetLaneRules(members, header, payment.CaptureGrace{}, 1).MaxBatchRecords)
+}
+
+// KB491
+func TestFullSettledSetAdmitsOnePaymentInEachBatchFromWireVersion10On(t *testing.T) {
+	header := &ledger.Header{Number: 9, UpgradeNumber: 5, SettledCount: ledger.MaxSettledCount + 800}
+	for _, test := range []struct{ version, maxEpochBatches, expected int }{{wire.Version9, 400, 0}, {wire.Version10, 400, 5}, {wire.Version10, 2000, 1}, {wire.Version10, 4000, 0}} {
+		members := &membership.Configuration{ProtocolVersion: test.version, LaneCount: 8, MaxEpochBatches: test.maxEpochBatches}
+		require.Equal(t, test.expected, GetLaneRules(members, header, payment.CaptureGrace{}, 1).MaxBatchRecords, "%+v", test)
+	}
 }

@@ -19,7 +19,7 @@ const (
 	settledDomain = "voltra/settled/1"
 	// SettledRetentionEpochs is for how many checkpoints after its last epoch a bucket stays, so that it still shows which requests are unpaid.
 	SettledRetentionEpochs = 32
-	// MaxSettledCount is the record count from which batches can add no further record.
+	// MaxSettledCount is the record count from which batches can add only the records of CountReservedRecords.
 	MaxSettledCount = 1 << 24
 	// settledWindowEpochs is the number of last epochs that one snapshot can have buckets for.
 	settledWindowEpochs = SettledRetentionEpochs + 1 + payment.MaxLifetimeEpochs
@@ -170,4 +170,10 @@ func (s *settledSet) cloneSet() *settledSet {
 		clone.buckets[bucket.lastEpoch%settledWindowEpochs] = copied
 	}
 	return clone
+}
+
+// CountReservedRecords returns how many records each of an epoch's batchCount batches can add to a full set, from wire version 10 on.
+// That is enough for any one payment, unless those records could exceed half of MaxSettledCount.
+func CountReservedRecords(batchCount int) int {
+	return min(1+payment.MaxReplacedRequests, MaxSettledCount/2/settledWindowEpochs/batchCount)
 }

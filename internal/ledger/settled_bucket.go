@@ -22,7 +22,7 @@ const (
 	// A bucket with a capacity above maxInstantCopyCount fills its next arrays while it takes its last 1/copiesPerRecord records.
 	maxInstantCopyCount = 1 << 16
 	copiesPerRecord     = 8
-	// positionMask covers twice MaxSettledCount, which the two live epochs cannot exceed.
+	// positionMask covers twice MaxSettledCount, which the two live epochs cannot exceed, and the records of CountReservedRecords.
 	positionMask = 1<<26 - 1
 )
 

@@ -117,7 +117,7 @@ func (r *Replica) composePackages(now time.Time) {
 		GetHeader: config.Ledger.GetHeader, GetPayer: r.tracker.GetPayer, IsSettled: r.tracker.IsSettled, FindPayment: r.voter.FindPayment,
 		HoldsFinalEntries: func(at time.Time) bool { return r.reads.HoldsFinalEntries(at) },
 	})
-	r.spendProofs = attestation.NewSpendProofVerifier(r.attestor)
+	r.spendProofs = attestation.NewSpendProofVerifier(r.attestor, config.Membership.GetConfiguration)
 	hasSampleRoute := broadcast.UsesSamples(len(members.Validators), members.Parameters.SampleSize, members.LaneCount)
 	r.broadcaster = broadcast.New(broadcast.Config{
 		NetworkID: members.NetworkID, Self: config.Self, ValidatorCount: len(members.Validators), HasSampleRoute: hasSampleRoute,
