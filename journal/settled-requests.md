@@ -73,5 +73,5 @@ The earlier command still submits and verifies payments, but cannot decode the h
 
 ## Open
 
-- **KB491.** With fewer free records than an epoch has batches, no batch can hold a ranged payment. `TestRangedPaymentIsPackedNearTheLimitOfTheSettledSet` is expected to fail.
+- **KB491** is [narrowed](bugs/kb491-full-settled-set.md).
 - **KB492.** Once the set has dropped an epoch's records, only a complete history shows that a request is unpaid. `TestOldUnpaidPurchaseIsRefusedWithAnIncompleteHistory` is expected to fail.

@@ -99,6 +99,6 @@ and so prove a current balance. And its receipt could pay a sale of today, as th
 | A validator waits for the next configuration after a start | One that stopped before the change was scheduled knows of none |
 | The fencing register stores the configuration | Only the validator itself writes it, and it was stopped |
 
-**KB710.** Attestors verify the proof of an old coin only with their present keys. Giving them the earlier keyrings is a small change, but was rejected: a leaked quorum of any past configuration could then make the present validators attest false outcomes, which widens KB821. The fix is the same accumulator. `TestSpendProofRefusesARivalAfterAChangeOfTheValidators` is expected to fail.
+**KB710** is [narrowed](bugs/kb710-spend-proof-after-a-change.md).
 
 The lab's load generator verifies with its own code, and knows only the genesis. The terminal page follows changes, but stores no state.

@@ -5,7 +5,7 @@ A time floor has since replaced the fix below; [clocks.md](../clocks.md) has tha
 ## Releases
 
 A floor that wrong clocks had left ahead also released a reserve before its deadline, after the correction. From wire version 10 on, a release needs the checkpoint time too (R25); an upgraded gateway declines it at once.
-Clocks that are behind then delay a release. While the clocks are still ahead and the grace of 48 hours has ended, a release can be early by as much as the floor. The test is `TestFloorAheadOfTheTimeReleasesNoReserve`.
+Clocks that are behind then delay a release. While the clocks are still ahead and the grace of 48 hours has ended, a release can be early by as much as the floor. The tests are `TestFloorAheadOfTheTimeReleasesNoReserve` and `TestReleaseNeedsTheTimeFromTheBoundaryOfWireVersion10On`.
 
 ## A floor that gains only by an operator's command
 
