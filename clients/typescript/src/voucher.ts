@@ -3,7 +3,7 @@ import { decodeAddress, encodeAddress } from "./address.js";
 import { type Bytes, computeHash, concatenateBytes, decodeBase64, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
 import type { Key } from "./payment.js";
 import { checkUint64 } from "./values.js";
-import { isValidKey } from "./zip215.js";
+import { isValidKey, verifyByZip215 } from "./zip215.js";
 
 /** The terms of a reserve, as addresses. */
 export interface Reserve {
@@ -121,11 +121,13 @@ export function parseVoucher(text: string): EndorsedVoucher {
   return voucher;
 }
 
+/** Accepts what a validator accepts. WebCrypto is much faster, but rejects some of that. */
 async function verifySignature(publicKey: string, signature: string, domain: string, fields: Bytes): Promise<boolean> {
   const key = decodeAddress(publicKey);
   if (!isValidKey(key)) return false;
   const imported = await crypto.subtle.importKey("raw", key, "Ed25519", false, ["verify"]);
-  return crypto.subtle.verify("Ed25519", imported, decodeHex(signature, 64, "signature"), await computeHash(encodeText(`voltra/${domain}`), fields));
+  const [signatureBytes, digest] = [decodeHex(signature, 64, "signature"), await computeHash(encodeText(`voltra/${domain}`), fields)];
+  return (await crypto.subtle.verify("Ed25519", imported, signatureBytes, digest)) || verifyByZip215(key, digest, signatureBytes);
 }
 
 export async function hasValidEndorsement(networkId: string, reserve: Reserve, { amount, deadline, key, signature }: Endorsement): Promise<boolean> {

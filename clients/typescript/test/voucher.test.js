@@ -1,10 +1,12 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { encodeAddress } from "../dist/address.js";
 import * as voltra from "../dist/index.js";
 import { hasValidSignature } from "../dist/payment.js";
 import { parseSequenceFields } from "../dist/ranged.js";
 import { formatAuthorizedVoid } from "../dist/void.js";
+import { computeChallenge, encodeInteger } from "../dist/zip215.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../testdata/reserve_vectors.json", import.meta.url), "utf8"));
 const importKey = (name) => voltra.Key.importSeed(Buffer.from(vectors[`${name}_seed`], "hex"));
@@ -62,4 +64,14 @@ test("a replacement key signs and cancels for its account", async () => {
   assert.ok(await hasValidSignature(networkId, parsed));
   assert.deepEqual(JSON.parse(await formatAuthorizedVoid(parsed, paymentId, payer)), vectors.voids.payer);
   assert.deepEqual(JSON.parse(await formatAuthorizedVoid(parsed, paymentId, (await importKey("payee_replacement")).withAccount(operator.address))), vectors.voids.payee);
+});
+
+// The key is the base point, so its secret is 1, and with the nonce 0 the response is the challenge. R has order 2.
+test("KB2300: a reader accepts the signatures that validators accept, and WebCrypto does not", async () => {
+  const [basePoint, orderTwoPoint] = [new Uint8Array(Buffer.from(`58${"66".repeat(31)}`, "hex")), encodeInteger(2n ** 255n - 20n)];
+  const signMessage = async (message) => Buffer.concat([orderTwoPoint, encodeInteger(await computeChallenge(orderTwoPoint, basePoint, message))]);
+  const key = voltra.Key.wrapSigner({ address: encodeAddress(basePoint), signMessage });
+  const endorsement = await voltra.signEndorsement(networkId, key, { ...reserve, owner: key.address, voucherKey: key.address }, 2000n, 2 ** 32 - 1);
+  const voucher = await voltra.signVoucher(networkId, key, endorsement, { ...request, number: 0 });
+  assert.equal((await createReader({ endorsementKeys: [key.address] }).acceptVoucher(voucher, request)).amount, "800");
 });

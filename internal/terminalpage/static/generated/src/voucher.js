@@ -1,7 +1,7 @@
 import { decodeAddress, encodeAddress } from "./address.js";
 import { computeHash, concatenateBytes, decodeBase64, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
 import { checkUint64 } from "./values.js";
-import { isValidKey } from "./zip215.js";
+import { isValidKey, verifyByZip215 } from "./zip215.js";
 const [VOUCHER_PREFIX, VOUCHER_SIZE] = ["voltra-voucher:", 306];
 const [ENDORSEMENT_PREFIX, ENDORSEMENT_SIZE] = ["voltra-endorsement:", 112];
 export const MAX_DEADLINE = 2 ** 32 - 1;
@@ -69,7 +69,8 @@ async function verifySignature(publicKey, signature, domain, fields) {
     if (!isValidKey(key))
         return false;
     const imported = await crypto.subtle.importKey("raw", key, "Ed25519", false, ["verify"]);
-    return crypto.subtle.verify("Ed25519", imported, decodeHex(signature, 64, "signature"), await computeHash(encodeText(`voltra/${domain}`), fields));
+    const [signatureBytes, digest] = [decodeHex(signature, 64, "signature"), await computeHash(encodeText(`voltra/${domain}`), fields)];
+    return (await crypto.subtle.verify("Ed25519", imported, signatureBytes, digest)) || verifyByZip215(key, digest, signatureBytes);
 }
 export async function hasValidEndorsement(networkId, reserve, { amount, deadline, key, signature }) {
     return amount > 0n && verifySignature(key, signature, "endorsement/1", await encodeSignedFields(networkId, reserve, encodeAmountAndDeadline(amount, deadline)));
