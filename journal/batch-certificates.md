@@ -80,7 +80,11 @@ The threshold holds against 2^128 attempts at every size, so no rule depends on 
 | Only a full answer ranks an aggregator | The first version accepted half, so a faulty aggregator could keep its gateways and complete nothing. Preferring the fastest gained 2 to 5 ms with the four aggregators of 130 validators, and is not measured with 16 |
 | Timeouts count rounds from the gateway's own outcome | A fixed time would add requests when the network slows |
 
+**Failed attempt for KB902.** With 3 reserved answers for each gateway in 2 s instead of 10, and half of the shared ones, a faulty fifth orders no more than the peak load does.
+But while they take the shared part, an honest gateway with its mean rate of 1.9 requests a second was refused 782 times of 2,000, instead of 5. An aggregator cannot tell the two apart, so the budget stays.
+
 ## Not built
 
 - **Certificates of payments that only a checkpoint makes final** (KB900). With 30% cut off, a committee has 134 running members on average, and too few 1.7% of the time. A certificate would wait for nearly the last of them, and add a hop.
+  A build whose gateways awaited certificates in a stall too gained nothing: 34.1 attestations per validator and second in the test, against 34.0. Members sign only entries that are final in a live epoch.
 - **Omitting a seed that the terminal has verified.** It changes with each epoch, so only a terminal with a sale every 2 s would gain.

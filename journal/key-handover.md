@@ -48,5 +48,7 @@ The scenario `handover-large` passed on quiet cores. On a saturated machine it h
 
 - **KB1060.** From B-5 until the new keys voted, nothing could make those seats part of a quorum. Wire version 10 [closes most of that gap](bugs/kb1060-quorum-needs-a-handover.md).
 - **KB1061.** A terminal fetches each change during its next sale, and repeats its request with a new order. Batch certificates pause for two epochs, because their seeds name the old configuration.
-  Terminals could accept a seed whose header has their latest configuration as the pending one. That changes R23 in both SDKs, and was not tried.
+  Terminals could accept a seed whose header has their latest configuration as the pending one. That changes R23 in both SDKs.
+  A prototype of that sent no attestation during a handover among 132 simulated validators at 100 payments/s, and the slowest payment took 653 ms instead of 1,239 ms (one run each).
+  It was not kept. By reading, the released SDKs reject such a seed, so they would get no proof for two epochs unless a new request parameter tells them apart. The replaced seats would also have to be left out of the votes and statements.
   With 512 processes at 15,000 checkouts/s, the attestations of those epochs saturated the validators: most payments of 2 to 3 s took over 1 s, in all lanes, and the worst window's p99 was 2.3 s.

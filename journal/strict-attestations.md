@@ -39,3 +39,6 @@ use, because a genesis that `genesis create` did not write can hold one with tor
 
 Certificates still follow ZIP-215, because validators must agree on them and stored ones must stay valid. The TypeScript
 SDK therefore retries a certificate's signature with a BigInt verifier when WebCrypto rejects it.
+
+**Failed attempt for KB901.** One batch equation for all rejected signatures took 9 times the processor time of honest votes instead of 19, for 100 votes in one run each. Twice is the aim, and it needs a second verifier, so it was not kept.
+A gateway cannot omit those votes either: if a fifth has signed them, the others of a bare quorum meet no threshold.
