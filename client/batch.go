@@ -45,7 +45,7 @@ type BatchResult struct {
 // SubmitBatch is Submit for any number of payments, in any order, at a fraction of the cost. The result has one element for each
 // entry, at the same index. A payment that fails affects only the later sequence numbers of its payer.
 // An unfunded payment is refused only once the entries that pay its payer have outcomes, and stays unknown with one of them; of two that wait for each other, the first is.
-// One that is too small to create its payee waits for the entries that pay that.
+// One that is too small to create its payee waits for the entries that pay that. A second copy of a paid payment has Result.IsRepeat.
 //
 // Up to 64 payments share a request, and up to 32 requests are open. Without a deadline of ctx, each gets Config.Timeout.
 // Config.OnDeclined and Config.OnContested are called, concurrently, only for the payments that a gateway declines or reports behind a gap.
@@ -69,7 +69,20 @@ func (c *Client) SubmitBatch(ctx context.Context, entries []BatchEntry) []BatchR
 	call.findFundedPayers()
 	call.dispatchGroups(groupSize)
 	call.running.Wait()
+	markCopies(results)
 	return results
+}
+
+// markCopies marks each paid entry as a repeat if an earlier one has the same payment.
+func markCopies(results []BatchResult) {
+	isPaid := make(map[payment.ID]bool, len(results))
+	for index := range results {
+		if result := &results[index]; result.Err == nil && isPaid[result.PaymentID] {
+			result.IsRepeat, result.IsRepeatVerified = true, result.Evidence != EvidenceTrust
+		} else if result.Err == nil {
+			isPaid[result.PaymentID] = true
+		}
+	}
 }
 
 // batchCall is one call of SubmitBatch.

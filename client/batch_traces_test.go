@@ -278,3 +278,15 @@ func TestFundedRangedPaymentsWaitForNoCreditBehindAGap(t *testing.T) {
 		require.NoError(t, errors.Join(results[1].Err, results[2].Err))
 	})
 }
+
+// KB2302
+func TestSecondCopyOfAPaymentInABatchIsARepeat(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		signed, _ := payerKey.Sign(f.GetID(), payment.Payment{Payee: shop, Amount: 1, ExpiresAt: 4e9})
+		otherSale := ExpectSale(shop, 2, payment.Reference{})
+		results := f.submitToLedger(t, []BatchEntry{{&signed, otherSale}, {&signed, ExpectAnySale()}, {&signed, ExpectAnySale()}})
+		require.ErrorIs(t, results[0].Err, ErrSaleMismatch)
+		require.NoError(t, errors.Join(results[1].Err, results[2].Err))
+		require.Equal(t, []bool{false, true}, []bool{results[1].IsRepeat, results[2].IsRepeat})
+	})
+}

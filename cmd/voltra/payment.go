@@ -52,7 +52,7 @@ func newPaymentSubmitCommand() *cobra.Command {
 				return err
 			}
 			return flags.runPaymentSession(command, arguments[0], func(session clientSession, signed payment.Signed) error {
-				open, beginSale := flags.locateOpenSale(session, signed.ComputeID(session.network.GetID())), saleStart.beginSale
+				open, beginSale := flags.locateOpenSale(session, signed.ComputeID(session.network.GetID()), &signed.Payment), saleStart.beginSale
 				if saleStart.isNew && saleStart.path == "" {
 					beginSale = open.resumeOrBegin
 				}
@@ -105,7 +105,7 @@ func newPaymentLookupCommand() *cobra.Command {
 				}
 				start := time.Now()
 				result, err := session.LookUp(session.ctx, id)
-				return flags.locateOpenSale(session, id).reportOutcome(command, nil, result, err, start)
+				return flags.locateOpenSale(session, id, nil).reportOutcome(command, nil, result, err, start)
 			})
 		},
 	}

@@ -51,10 +51,8 @@ func newPaymentSubmitBatchCommand() *cobra.Command {
 				start := time.Now()
 				results := session.SubmitBatch(command.Context(), entries)
 				err = printBatchResults(command, entries, results, start)
-				for _, result := range results {
-					if result.Evidence != "" {
-						flags.locateOpenSale(session, result.PaymentID).removeFile(command)
-					}
+				for index, result := range results {
+					flags.locateOpenSale(session, result.PaymentID, &entries[index].Signed.Payment).recordResult(command, result.Result, result.Err)
 				}
 				return err
 			})

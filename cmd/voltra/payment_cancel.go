@@ -38,7 +38,7 @@ func newPaymentCancelCommand() *cobra.Command {
 				return err
 			}
 			return flags.runPaymentSession(command, arguments[0], func(session clientSession, signed payment.Signed) error {
-				return cancellation.cancelPayment(command, session, &signed, expected, flags.locateOpenSale(session, signed.ComputeID(session.network.GetID())))
+				return cancellation.cancelPayment(command, session, &signed, expected, flags.locateOpenSale(session, signed.ComputeID(session.network.GetID()), &signed.Payment))
 			})
 		},
 	}

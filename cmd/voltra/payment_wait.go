@@ -93,7 +93,7 @@ func (p *waitPrinter) waitForSale(session clientSession, sale client.Sale, shoul
 	if shouldFollow {
 		return session.WatchPayments(session.ctx, sale, func(received client.ReceivedPayment) {
 			p.printPayments(received)
-			p.flags.locateOpenSale(session, received.PaymentID).markWatched(p.command)
+			p.flags.locateOpenSale(session, received.PaymentID, &received.Payment).markWatched(p.command)
 		})
 	}
 	received, err := session.WaitForPayments(session.ctx, sale)
@@ -123,7 +123,7 @@ func (p *waitPrinter) printUnmatched(received client.ReceivedPayment) {
 func (p *waitPrinter) printReceived(session clientSession, payments ...client.ReceivedPayment) {
 	p.printPayments(payments...)
 	for _, received := range payments {
-		p.flags.locateOpenSale(session, received.PaymentID).removeFile(p.command)
+		p.flags.locateOpenSale(session, received.PaymentID, &received.Payment).removeFile(p.command)
 	}
 }
 

@@ -160,3 +160,20 @@ func TestSaleEndsAlthoughAWatcherHasRenamedItsFile(t *testing.T) {
 	submitter.removeFile(command)
 	require.NoFileExists(t, path+watchedSuffix)
 }
+
+// KB2301. The signatures of one request differ in their nonces, and only one of them moves money.
+func TestPaidRequestEndsTheOpenSalesOfItsOtherSignatures(t *testing.T) {
+	t.Parallel()
+	f := startTillFixture(t, 0)
+	f.fields.Kind, f.fields.LastEpoch = payment.KindTransfer, 256
+	submitSignature := func(nonce uint16, expectedCode int, arguments ...string) commandResult {
+		f.fields.Nonce = nonce
+		f.signNextPayment(0)
+		return f.requireTillExit(expectedCode, "submit", append(arguments, "--new-sale")...)
+	}
+	f.dropsSubmissions.Store(true)
+	submitSignature(1, cli.ExitUnknown, "--timeout", "1s")
+	f.dropsSubmissions.Store(false)
+	submitSignature(2, cli.ExitSuccess)
+	require.Contains(t, submitSignature(1, cli.ExitVerificationFailed).stderr, "before this sale began")
+}

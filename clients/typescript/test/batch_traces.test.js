@@ -118,3 +118,11 @@ test("KB2017: a ranged payment overtakes none behind an unknown credit", async (
   await client.submitBatch([credit, await signRangedEntry(2, 3, 1400n, 0), await signRangedEntry(2, 3, 1000n, 1)], { timeoutMillis: 1000 });
   assert.equal(outcomes.size, 0);
 });
+
+test("KB2302: the second copy of a payment in a batch is a repeat", async (context) => {
+  const signed = await payer.signPayment(network.id, { ...sale, sequence: 0n, expiresAt: 4e9 });
+  context.mock.method(globalThis, "fetch", createLedger(new Map(), []));
+  const client = new Client({ network, gateways: ["http://gateway.invalid"], trustGateways: true });
+  const results = await client.submitBatch([{ ...sale, amount: 2n }, sale, sale].map((expected) => ({ sale: expected, signed })));
+  assert.deepEqual(results.map(({ value }) => value?.isRepeat), [undefined, false, true]);
+});
