@@ -225,10 +225,18 @@ func (s *batchSchedule) breakCycles() {
 				s.releaseHeld(cycle[index])
 				continue
 			}
-			for _, member := range cycle {
-				member.blocker.isOrderStrict = true
-				s.releaseIfFunded(member)
-			}
+			s.releaseFirstMember(cycle)
+		}
+	}
+}
+
+// releaseFirstMember ends the wait of only one debit of cycle, because its outcome can let later entries fund the others.
+func (s *batchSchedule) releaseFirstMember(cycle []*batchAccount) {
+	slices.SortFunc(cycle, func(first, second *batchAccount) int { return cmp.Compare(first.blocker.order, second.blocker.order) })
+	for _, member := range cycle {
+		member.blocker.isOrderStrict = true
+		if s.releaseIfFunded(member); !s.waiting[member] {
+			return
 		}
 	}
 }

@@ -165,10 +165,16 @@ export class BatchSchedule<T extends ScheduledPayment> {
       const cycle = path.slice(path.indexOf(account));
       const deferring = cycle.find(({ blocker }) => blocker!.isDeferred);
       if (deferring) this.#releaseHeld(Object.assign(deferring, { defersNothing: true }));
-      for (const member of deferring ? [] : cycle) {
-        member.blocker!.isOrderStrict = true;
-        this.#releaseIfFunded(member);
-      }
+      else this.#releaseFirstMember(cycle);
+    }
+  }
+
+  /** Ends the wait of only one debit of cycle, because its outcome can let later entries fund the others. */
+  #releaseFirstMember(cycle: Account<T>[]): void {
+    for (const member of cycle.sort((first, second) => first.blocker!.order! - second.blocker!.order!)) {
+      member.blocker!.isOrderStrict = true;
+      this.#releaseIfFunded(member);
+      if (!this.#waiting.has(member)) return;
     }
   }
 

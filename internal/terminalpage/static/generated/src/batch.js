@@ -29,7 +29,18 @@ export async function submitBatch(context, entries, options, readBalance) {
     const call = new BatchCall(context, listed.filter((member) => "signed" in member), options);
     await runWithTimeout(BALANCE_TIMEOUT_MILLIS, options.signal, (signal) => call.schedule.findFundedPayers(MAX_CONCURRENT_GROUPS, (address) => readBalance(address, signal)));
     await call.dispatchGroups();
-    return Promise.allSettled(listed.map((member) => ("signed" in member ? member.result : Promise.reject(member.reason))));
+    return markCopies(await Promise.allSettled(listed.map((member) => ("signed" in member ? member.result : Promise.reject(member.reason)))));
+}
+function markCopies(results) {
+    const paidIds = new Set();
+    for (const result of results) {
+        if (result.status === "rejected")
+            continue;
+        if (paidIds.has(result.value.paymentId))
+            result.value = { ...result.value, isRepeat: true, isRepeatVerified: result.value.isVerified };
+        paidIds.add(result.value.paymentId);
+    }
+    return results;
 }
 class BatchCall {
     context;

@@ -119,10 +119,16 @@ export class BatchSchedule {
             const deferring = cycle.find(({ blocker }) => blocker.isDeferred);
             if (deferring)
                 this.#releaseHeld(Object.assign(deferring, { defersNothing: true }));
-            for (const member of deferring ? [] : cycle) {
-                member.blocker.isOrderStrict = true;
-                this.#releaseIfFunded(member);
-            }
+            else
+                this.#releaseFirstMember(cycle);
+        }
+    }
+    #releaseFirstMember(cycle) {
+        for (const member of cycle.sort((first, second) => first.blocker.order - second.blocker.order)) {
+            member.blocker.isOrderStrict = true;
+            this.#releaseIfFunded(member);
+            if (!this.#waiting.has(member))
+                return;
         }
     }
     #awaitsSubmission(first) {
