@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,6 +46,8 @@ type fakeNetwork struct {
 
 	clockOffset time.Duration // of the validators, against the device
 	snapshots   fakeSnapshots
+	// hasOldSale enables serveOldSale.
+	hasOldSale atomic.Bool
 }
 
 func newFakeNetwork(t testing.TB, validatorCount int) *fakeNetwork {
@@ -210,7 +213,9 @@ func readPayment(request *http.Request) (payment.Signed, *payment.Void) {
 
 // serveHonestly is a correct gateway.
 func (f *fakeNetwork) serveHonestly(writer http.ResponseWriter, request *http.Request) {
-	if request.Method == http.MethodGet {
+	if f.serveOldSale(writer, request) {
+		return
+	} else if request.Method == http.MethodGet {
 		f.serveQuery(writer, request)
 		return
 	}

@@ -48,6 +48,7 @@ func (w *Wallet) findTransfer(ctx context.Context, payee payment.Address, amount
 
 // sendTransfer sends a result of findTransfer.
 func (w *Wallet) sendTransfer(ctx context.Context, request payment.Request) (result Result, err error) {
+	w.keyTransfers.Store(walletstate.GetSaleKey(request), struct{}{})
 	if request.LastEpoch, err = w.config.Client.ComputeLastEpoch(ctx, transferLifetime); err == nil {
 		_, result, err = w.Send(ctx, request)
 	}

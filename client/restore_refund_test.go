@@ -50,13 +50,72 @@ func TestLostRefundIsPaidAgainOnlyIfTheRestoredLedgerHasItsSale(t *testing.T) {
 	})
 }
 
+// KB2142.
 func TestFurtherRefundOfALostSaleIsNotPaid(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, customer := f.loseRefund(t, f.newRefund(350, "a", 100))
+		further := f.newRefund(350, "b", 100)
+		requireRefundError(t, wallet, further, CodeSaleUnverified)
+		further.Receipt = nil
+		requireRefundError(t, wallet, further, CodeSaleUnverified)
+		f.requireDebit(t, 0)
+		customer.applyPayment(&further.Sale)
+		requireRefund(t, wallet, further, false)
+	})
+}
+
+// KB2142.
+func TestReceiptOfALostSalePaysNoRefund(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		refund, restored := f.newRefund(350, "a", 100), newFakeNetworkOf(f.members)
+		withoutSale := routeRequests("/v1/outcomes", restored.serveHonestly, f.serveHonestly)
+		for name, gateways := range map[string][]http.HandlerFunc{
+			"no outcome":                {withoutSale},
+			"false claim of forgotten":  {f.serveHonestly, withoutSale},
+			"no answer":                 {routeRequests("/v1/outcomes", serveNothing, f.serveHonestly)},
+			"forgotten, another header": {routeRequests("/v1/checkpoints/", restored.serveHonestly, f.serveHonestly)},
+		} {
+			_, _, err := f.openWallet(t, getWalletPath(t), gateways...).Refund(t.Context(), refund)
+			require.ErrorContains(t, err, CodeSaleUnverified, name)
+		}
+		f.requireDebit(t, 0)
+	})
+}
+
+// KB2142.
+func TestUnknownRefundOfALostSaleIsNotSignedAgain(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		refund, restored := f.newRefund(350, "a", 100), newFakeNetworkOf(f.members)
+		wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(serveBadGateway))
+		requireRefundError(t, wallet, refund, "is unknown")
+		time.Sleep(time.Hour)
+		_, _, err := f.reopenWallet(t, wallet, routeRequests("/v1/outcomes", restored.serveHonestly, f.serveHonestly)).Refund(t.Context(), refund)
+		require.ErrorAs(t, err, new(*OutcomeUnknownError))
+		f.requireDebit(t, 0)
+	})
+}
+
+func TestOneFaultyGatewayDeclinesNoRefundOfAnOldSale(t *testing.T) {
+	for _, isSilent := range []bool{false, true} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			faulty := routeRequests("/v1/outcomes", newFakeNetworkOf(f.members).serveHonestly, f.serveHonestly)
+			if isSilent {
+				faulty = serveNothing
+			}
+			requireRefund(t, f.openWallet(t, getWalletPath(t), faulty, f.serveHonestly, f.serveHonestly), f.newRefund(350, "a", 100), false)
+		})
+	}
+}
+
+// The ledger lacks the sale, and no gateway has its outcome or its checkpoint any more.
+func TestLostSaleBeyondTheRetentionIsNotRefunded(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB2142", "the lost sale is refunded") {
 		return
 	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		wallet, _ := f.loseRefund(t, f.newRefund(350, "a", 100))
-		_, _, err := wallet.Refund(t.Context(), f.newRefund(350, "b", 100))
+		refund := f.newRefund(350, "a", 100)
+		require.False(t, f.isApplied(refund.Sale.ComputeID(f.GetID())))
+		_, _, err := f.openWallet(t, getWalletPath(t), f.serveHonestly).Refund(t.Context(), refund)
 		require.Error(t, err, "the lost sale is refunded")
 	})
 }

@@ -77,6 +77,8 @@ type Wallet struct {
 	lifetime context.Context // ends at Close
 	cancel   context.CancelFunc
 	running  sync.WaitGroup // calls and background tasks
+	// keyTransfers is the set of the walletstate.SaleKey values that sendTransfer has sent. A shop can choose the same reference.
+	keyTransfers sync.Map
 
 	mutex                        sync.Mutex // guards the following fields
 	log                          *walletlog.Log

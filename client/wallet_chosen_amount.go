@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -18,7 +17,7 @@ func (w *Wallet) searchRequest(ctx context.Context, request payment.Request, isS
 	ctx, cancel := context.WithTimeout(ctx, walletstate.QueryTimeout)
 	defer cancel()
 	query, requiredCount := saleQuery{asksForProof: true, hasOtherAmounts: true, limit: payment.MaxSalePayments}, c.countConfirmingGateways()
-	isKeyCommand := bytes.HasPrefix(request.Reference[:], []byte(keyReferencePrefix)) // No outage of gateways may delay the replacement of a key.
+	_, isKeyCommand := w.keyTransfers.Load(walletstate.GetSaleKey(request)) // No outage of gateways may delay the replacement of a key.
 	isStrict = isStrict && !isKeyCommand && !c.config.TrustGateways
 	hasSameExpiry := func(paid *payment.Payment) bool {
 		return paid.ExpiresAt == request.ExpiresAt && paid.LastEpoch == request.LastEpoch

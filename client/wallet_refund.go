@@ -57,11 +57,10 @@ func (w *Wallet) RefundAtTill(ctx context.Context, refund payment.Refund, till T
 	}
 	switch {
 	case err != nil:
+	case stored == nil && sums.Sale > 0 && entry.Amount > refund.Sale.Amount-sums.Sale: // This decline needs no connection.
+		err = newExceededSaleError(entry.Amount, refund.Sale.Amount-sums.Sale, refund.Sale.Amount)
 	case stored == nil:
-		if sums.Sale == 0 { // An earlier refund has verified the sale.
-			err = w.verifySale(ctx, &refund)
-		}
-		if err == nil {
+		if err = w.verifySale(ctx, &refund, sums.Sale > 0); err == nil {
 			err = w.reserveRefund(entry, refund.Sale.Amount, till)
 		}
 	case !isRepeat:
@@ -73,6 +72,10 @@ func (w *Wallet) RefundAtTill(ctx context.Context, refund payment.Refund, till T
 		}, nil
 	case time.Since(stored.ReservedAt) > w.config.Retention && !w.hasRecord(refund.GetRequest(network)): // Send would sign it again.
 		err = &OutcomeUnknownError{Cause: fmt.Errorf("the refund began at %s, before the wallet's retention; check a statement", stored.ReservedAt.Format(time.RFC3339))}
+	default:
+		if cause := w.verifySale(ctx, &refund, true); cause != nil { // It is no decline, because an earlier call can have sent the refund.
+			err = &OutcomeUnknownError{Cause: errors.New("this call has sent nothing: " + cause.Error())}
+		}
 	}
 	if err != nil {
 		return payment.Signed{}, Result{}, err
@@ -90,7 +93,7 @@ func (w *Wallet) compareRefund(ctx context.Context, refund payment.Refund, store
 	if err := w.refunds.RecordPayment(stored); err != nil {
 		return err
 	}
-	if w.verifySale(ctx, &refund) != nil { // It is no decline, because the lost payment can apply again until it expires.
+	if w.verifySale(ctx, &refund, false) != nil { // It is no decline, because the lost payment can apply again until it expires.
 		return &OutcomeUnknownError{Cause: fmt.Errorf("a restore of the network has lost the refund, and no gateway proves its sale %s, so nothing was sent; "+
 			"list an archive as a gateway, and repeat the refund if a statement has the sale", w.computeID(&refund.Sale))}
 	}
@@ -141,27 +144,6 @@ func (w *Wallet) lockRefund(ctx context.Context, key refundKey) (unlock func(), 
 		delete(w.refundLocks, key)
 		w.running.Done()
 	}, nil
-}
-
-func (w *Wallet) verifySale(ctx context.Context, refund *payment.Refund) (err error) {
-	c, sale := w.config.Client, &refund.Sale.Payment
-	switch {
-	case sale.Payee != w.config.Key.GetAddress() || sale.Payer == sale.Payee:
-		err = fmt.Errorf("it is from %s to %s, expected one from a customer to %s", sale.Payer, sale.Payee, w.config.Key.GetAddress())
-	case refund.Receipt != nil:
-		if _, err = c.config.Network.VerifyReceipt(sale, refund.Receipt, ExpectAnySale()); err != nil {
-			_, _ = c.GetLatestCheckpoint(ctx) // It verifies any change of the validators. The second check reports a failure.
-			_, err = c.config.Network.VerifyReceipt(sale, refund.Receipt, ExpectAnySale())
-		}
-	default:
-		observation := c.newObservation(sale, subjectPayment)
-		observation.endsAt = claimPending | claimForgotten
-		_, err = observation.runUntilOutcome(ctx, ExpectAnySale())
-	}
-	if err != nil {
-		return &DeclinedError{Code: CodeSaleUnverified, Detail: "the payment of the sale is not verified as final; an old one needs its receipt: " + err.Error()}
-	}
-	return nil
 }
 
 func (w *Wallet) reserveRefund(entry *walletlog.RefundEntry, saleAmount uint64, till Till) error {

@@ -19,8 +19,25 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// newRefund has the receipt of a sale of saleAmount to payerKey.
+// serveOldSale answers like a validator that has forgotten the sale of newRefund and its checkpoint. It leaves other requests to the caller.
+func (f *fakeNetwork) serveOldSale(writer http.ResponseWriter, request *http.Request) (isServed bool) {
+	switch {
+	case !f.hasOldSale.Load():
+	case request.URL.Path == "/v1/outcomes":
+		if sale := peekPayment(request); sale.Payer == shop {
+			writeJSON(writer, http.StatusAccepted, payment.Response{PaymentID: sale.ComputeID(f.GetID()), IsForgotten: true})
+			return true
+		}
+	case request.URL.RequestURI() == fmt.Sprintf("/v1/checkpoints/%d/proof?header_only=true", fakeEpoch):
+		writeJSON(writer, http.StatusNotFound, payment.Problem{Code: "checkpoint_not_found"})
+		return true
+	}
+	return false
+}
+
+// newRefund has the receipt of an old sale of saleAmount to payerKey.
 func (f *fakeNetwork) newRefund(saleAmount uint64, id string, amount uint64) payment.Refund {
+	f.hasOldSale.Store(true)
 	sale := payment.Payment{Payer: shop, Payee: payerKey.GetAddress(), Amount: saleAmount, ExpiresAt: 4e9, Reference: payment.Reference{7}}
 	return payment.Refund{Sale: payment.Signed{Payment: sale}, ID: id, Amount: amount, Receipt: new(f.buildReceipt(sale.ComputeID(f.GetID()), f.quorum))}
 }
@@ -77,6 +94,7 @@ func TestSignaturesOfOneRequestShareTheCapOfRefunds(t *testing.T) {
 		for nonce, expectedText := range []string{"", CodeRefundExceedsSale} {
 			refund := payment.Refund{Sale: payment.Signed{Payment: request.NewRangedPayment()}, ID: fmt.Sprint(nonce), Amount: 350}
 			refund.Sale.Payer, refund.Sale.Nonce = shop, uint16(nonce)
+			f.hasOldSale.Store(true)
 			refund.Receipt = new(f.buildReceipt(refund.Sale.ComputeID(f.GetID()), f.quorum))
 			if expectedText == "" {
 				requireRefund(t, wallet, refund, false)
@@ -109,7 +127,7 @@ func TestUnknownRefundCountsUntilItIsRefused(t *testing.T) {
 
 func TestRefusedOrUnsignedRefundCountsForNothing(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		wallet := f.openWallet(t, getWalletPath(t), serveBadGateway)
+		wallet := f.openWallet(t, getWalletPath(t), routeRequests("/v1/outcomes", f.serveHonestly, serveBadGateway))
 		requireRefundError(t, wallet, f.newRefund(unfundedAmount, "a", unfundedAmount), "no payment was signed")
 		wallet = f.reopenWallet(t, wallet, f.serveHonestly)
 		requireRefundError(t, wallet, f.newRefund(unfundedAmount, "b", unfundedAmount), "is refused")

@@ -44,7 +44,9 @@ func setKeepSigned(wallet *Wallet, keepsSigned bool) {
 // serveQueriesOnly answers account queries honestly and gives submissions to handler.
 func (f *fakeNetwork) serveQueriesOnly(handler http.HandlerFunc) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodGet {
+		if f.serveOldSale(writer, request) {
+			return
+		} else if request.Method == http.MethodGet {
 			f.serveQuery(writer, request)
 		} else {
 			handler(writer, request)
