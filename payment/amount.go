@@ -10,6 +10,9 @@ import (
 // MinorUnitDigits is the number of decimal places of an amount: 3.50 is 350 minor units.
 const MinorUnitDigits = 2
 
+// ErrZeroAmount is the error of ParseAmount for a valid decimal that is 0.
+var ErrZeroAmount = fmt.Errorf("amount is 0, expected at least %s", FormatAmount(1))
+
 // ParseAmount converts a positive decimal such as "3", "3.5" or "3.50" to minor units, exactly.
 func ParseAmount(text string) (uint64, error) {
 	whole, fraction, hasPoint := strings.Cut(text, ".")
@@ -25,7 +28,7 @@ func ParseAmount(text string) (uint64, error) {
 		return 0, fmt.Errorf("amount %.32q overflows 64 bits, expected at most %s", text, FormatAmount(math.MaxUint64))
 	}
 	if amount == 0 {
-		return 0, fmt.Errorf("amount is 0, expected at least %s", FormatAmount(1))
+		return 0, ErrZeroAmount
 	}
 	return amount, nil
 }

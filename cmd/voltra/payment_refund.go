@@ -70,7 +70,7 @@ func (f *refundFlags) runRefund(command *cobra.Command, sale string) (err error)
 	}
 	if f.refundedElsewhere != "" {
 		amount, err := payment.ParseAmount(f.refundedElsewhere)
-		if err != nil {
+		if err != nil && !errors.Is(err, payment.ErrZeroAmount) {
 			return cli.NewUsageError("--refunded-elsewhere: %w", err)
 		}
 		f.confirmRefunded = func(payment.Refund) (uint64, bool) { return amount, true }

@@ -102,4 +102,8 @@ func checkRefundAfterKeyReplacement(f *payerFixture) {
 	f.requireFailure(cli.ExitRefused, "--refunded-elsewhere", refund...)
 	f.requireOutput(cli.ExitRefused, client.CodeRefundExceedsSale, append(refund, "--refunded-elsewhere", "8")...)
 	f.requireOutput(cli.ExitSuccess, `"final"`, append(refund, "--refunded-elsewhere", "8", "--amount", "2")...)
+	// KB2261.
+	salePath = f.getPath("second-sale.json")
+	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "send", "--payee", f.shop, "--amount", "10", "--key", f.key, "-o", salePath)
+	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "refund", salePath, "--id", "3", "--key", newKey, "--wallet", f.getPath("other-file"), "--refunded-elsewhere", "0.00")
 }
