@@ -62,7 +62,7 @@ func (w *Wallet) proveAccount(ctx context.Context, task *walletstate.Task) (prov
 			continue
 		}
 		if account.hasCurrentCheckpoint && account.Checkpoint.Number < expectedCheckpoint {
-			account, expectedCheckpoint = w.refuteRestore(ctx, account, expectedCheckpoint), 0
+			account, expectedCheckpoint = w.refuteRestore(account, expectedCheckpoint), 0
 		}
 		proven = walletstate.AccountProofEnded{
 			NextSequence: account.NextSequence, Checkpoint: account.Checkpoint.Number, IsCurrent: account.hasCurrentCheckpoint,
@@ -77,9 +77,9 @@ func (w *Wallet) proveAccount(ctx context.Context, task *walletstate.Task) (prov
 }
 
 // refuteRestore returns the account in a checkpoint that reaches expectedCheckpoint or is far after earlier, or else earlier.
-// To a device with a slow clock, a replayed checkpoint is current, like that of a restored network.
-func (w *Wallet) refuteRestore(ctx context.Context, earlier Account, expectedCheckpoint uint64) Account {
-	ctx, cancel := context.WithTimeout(ctx, walletstate.QueryTimeout)
+// To a device with a slow clock, a replayed checkpoint is current, like that of a restored network. The timeout is its own, because a gateway can delay its replay.
+func (w *Wallet) refuteRestore(earlier Account, expectedCheckpoint uint64) Account {
+	ctx, cancel := context.WithTimeout(w.lifetime, walletstate.QueryTimeout)
 	defer cancel()
 	for ; ctx.Err() == nil; sleepFor(ctx, pollInterval) {
 		later, err := w.config.Client.GetCertifiedAccount(ctx, w.GetAddress(), walletstate.ComputeRefutingCheckpoint(earlier.Checkpoint.Number, expectedCheckpoint))

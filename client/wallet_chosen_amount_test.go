@@ -156,3 +156,16 @@ func TestUsedFilePaysNoSecondAmountAfterAnOmittedPayment(t *testing.T) {
 		f.requireDebit(t, 401)
 	})
 }
+
+// KB2262. The shop chooses a reference like those of the key commands.
+func TestReferenceOfAKeyCommandDisablesNoSearch(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		request := newRangedRequest(400, 1)
+		copy(request.Reference[:], keyReferencePrefix)
+		requirePaid(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), request, false)
+		request.ExpiresAt++
+		_, _, err := f.openWallet(t, getWalletPath(t), f.serveHonestly).Send(t.Context(), request)
+		f.requireDebit(t, 400)
+		requireErrorText(t, err, CodeConfirmationRequired)
+	})
+}

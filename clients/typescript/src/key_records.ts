@@ -58,7 +58,7 @@ async function findTransfer(call: CertifiedCall, wallet: Wallet, payee: string, 
 }
 
 async function sendTransfer(call: CertifiedCall, wallet: Wallet, request: PaymentRequest, timeoutMillis = Infinity): Promise<Result> {
-  return wallet.sendPayment({ ...request, lastEpoch: await call.computeLastEpoch(TRANSFER_EPOCH_SECONDS) }, { ...call.options, timeoutMillis });
+  return wallet.sendKeyTransfer({ ...request, lastEpoch: await call.computeLastEpoch(TRANSFER_EPOCH_SECONDS) }, { ...call.options, timeoutMillis });
 }
 
 /**

@@ -103,7 +103,7 @@ export class WalletHost {
     const timeoutMillis = ("graceMillis" in task ? task.graceMillis : 0) + (task.timeoutMillis || DEFAULT_TIMEOUT_MILLIS);
     return runWithTimeout<unknown>(timeoutMillis, this.#lifetime.signal, async (signal) => {
       if (task.kind === "readAccount") return this.#applyEvent({ type: "accountReadEnded", ...(await this.requests.readAccount(signal)) });
-      if (task.kind === "proveAccount") return this.#applyEvent({ type: "accountProofEnded", ...(await this.requests.proveAccount(task, signal)) });
+      if (task.kind === "proveAccount") return this.#applyEvent({ type: "accountProofEnded", ...(await this.requests.proveAccount(task, signal, this.#lifetime.signal)) });
       if (task.kind === "searchAmount") return this.#applyEvent({ type: "amountSearchEnded", task: task.id, ...(await this.requests.findPaidAmount(task.request, signal, task.isStrict)) });
       return this.#runPaymentTask(task, signal);
     });

@@ -13,7 +13,7 @@ import { parseUint64 } from "../values.js";
 import { formatAuthorizedVoid } from "../void.js";
 import { findProvenPayment } from "../wait_request.js";
 import { type AccountProof, type AccountRead, type AmountSearch, NO_READ, type PaymentTask, type PaymentTaskEnded, type ProofTask } from "./events.js";
-import { getRecordRequest } from "./record.js";
+import { getRecordRequest, getSaleKey } from "./record.js";
 import { MAX_EPOCH_LAG, QUERY_TIMEOUT_MILLIS } from "./state.js";
 
 /** The time after which every gateway reflects a final payment. */
@@ -21,8 +21,6 @@ const MAX_ACCOUNT_AGE_MILLIS = 1000;
 /** The time that the remaining gateways get after two have claimed to have forgotten an outcome, or have denied a key record. */
 const ARCHIVE_TIMEOUT_MILLIS = 1500;
 const MAX_QUERY_GATEWAY_COUNT = 16;
-/** The bytes of "voltra/k", which start the reference of each payment of a key command. */
-const KEY_REFERENCE_PREFIX = "766f6c7472612f6b";
 
 /** What submitPayment has returned or thrown for one payment. */
 export type Settlement = { payment: SignedPayment } & ({ result: Result; error?: undefined } | { result?: undefined; error: RefusedError | OutcomeUnknownError });
@@ -43,6 +41,9 @@ export function describeUnknown(task: PaymentTask, error: OutcomeUnknownError): 
 }
 
 export class WalletRequests {
+  /** The sale keys of the payments of key commands. A shop can choose the same reference. */
+  readonly keyTransfers = new Set<string>();
+
   constructor(private readonly context: SubmissionContext, private readonly key: Key) {}
 
   /** How many gateways must make a claim before the wallet stops asking. */
@@ -92,7 +93,7 @@ export class WalletRequests {
    */
   findPaidAmount(request: PaymentRequest, outerSignal: AbortSignal, needsHonestList = false): Promise<AmountSearch> {
     const { ranking: { gateways }, network, trustGateways } = this.context;
-    const isKeyCommand = request.reference.startsWith(KEY_REFERENCE_PREFIX); // No outage of gateways may delay the replacement of a key.
+    const isKeyCommand = this.keyTransfers.has(getSaleKey(request)); // No outage of gateways may delay the replacement of a key.
     const isStrict = needsHonestList && !isKeyCommand && !trustGateways;
     const hasSameExpiry = ({ expiresAt, ranged }: Payment) => expiresAt === request.expiresAt && ranged?.lastEpoch === request.lastEpoch;
     const requiredCount = isStrict ? Math.min(gateways.length, Math.floor(network.validatorCount / 5) + 1) : this.#confirmingCount;
@@ -119,14 +120,14 @@ export class WalletRequests {
     }));
   }
 
-  /** Returns the newest verified account once it has reached both minimums, or when signal aborts. */
-  async proveAccount({ minSequence, minCheckpoint, expectedCheckpoint, timeoutMillis }: ProofTask, signal: AbortSignal): Promise<AccountProof> {
+  /** Returns the newest verified account once it has reached both minimums, or when signal aborts. closeSignal aborts when the wallet closes. */
+  async proveAccount({ minSequence, minCheckpoint, expectedCheckpoint, timeoutMillis }: ProofTask, signal: AbortSignal, closeSignal: AbortSignal): Promise<AccountProof> {
     let proven: AccountProof = { nextSequence: 0, checkpoint: 0, isCurrent: false, timeMillis: 0 };
     for (let nextCheckpoint = 1; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
       let account = await this.#queryAccount(nextCheckpoint, timeoutMillis, signal);
       if (!account) continue;
       if (account.hasCurrentCheckpoint && account.checkpoint!.number < expectedCheckpoint) { // To a slow clock, a replayed checkpoint looks like that of a restored network.
-        [account, expectedCheckpoint] = [await this.#refuteRestore(account, expectedCheckpoint, signal), 0];
+        [account, expectedCheckpoint] = [await this.#refuteRestore(account, expectedCheckpoint, closeSignal), 0];
       }
       const { number, cutoffMillis } = account.checkpoint!;
       proven = { nextSequence: Number(account.nextSequence), checkpoint: number, isCurrent: account.hasCurrentCheckpoint === true, timeMillis: cutoffMillis, hasLaterPayments: Boolean(account.pendingCheckpoint) };
@@ -143,16 +144,16 @@ export class WalletRequests {
 
   /**
    * Returns the account in a checkpoint that reaches expectedCheckpoint or is far after earlier, or else earlier.
-   * A gateway can have raised expectedCheckpoint beyond the chain, by the epoch of an outcome.
+   * A gateway can have raised expectedCheckpoint beyond the chain, by the epoch of an outcome. The timeout is its own, because a gateway can delay its replay.
    */
-  #refuteRestore(earlier: Account, expectedCheckpoint: number, outerSignal: AbortSignal): Promise<Account> {
-    return runWithTimeout(QUERY_TIMEOUT_MILLIS, outerSignal, async (signal) => {
+  #refuteRestore(earlier: Account, expectedCheckpoint: number, closeSignal: AbortSignal): Promise<Account> {
+    return runWithTimeout(QUERY_TIMEOUT_MILLIS, closeSignal, async (signal) => {
       for (; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
         const later = await this.#queryAccount(Math.min(expectedCheckpoint, earlier.checkpoint!.number + MAX_EPOCH_LAG), QUERY_TIMEOUT_MILLIS, signal);
         if (later && (!later.hasCurrentCheckpoint || later.checkpoint!.number >= expectedCheckpoint)) return later;
         earlier = later ?? earlier; // It can be another replay.
       }
-      return earlier;
+      return { ...earlier, hasCurrentCheckpoint: !closeSignal.aborted };
     });
   }
 

@@ -130,6 +130,12 @@ export class Wallet {
     return runCertifiedCall(this.context, options, (call) => createKeyRecord(call, this, KEY_RECORD_TYPES.signer, encodeAddress(decodeAddress(account)), encodeAddress(decodeAddress(publicKey))));
   }
 
+  /** @internal Is sendPayment for a key command. */
+  sendKeyTransfer(request: PaymentRequest, options: WaitOptions): Promise<Result> {
+    this.host.requests.keyTransfers.add(getSaleKey(request));
+    return this.sendPayment(request, options);
+  }
+
   /** @internal Returns the latest payment of request. */
   findRecord(request: PaymentRequest): PaymentRecord | undefined {
     return this.host.machine.sales.get(getSaleKey(request))?.record;
