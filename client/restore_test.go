@@ -212,3 +212,45 @@ func TestKeyIsReplacedAgainAfterARestore(t *testing.T) {
 		require.Equal(t, f.minFirstDeposit, genesis.TestWalletBalance-f.readAccount(f.reserve.Owner).Balance)
 	})
 }
+
+// respendLostCoins loses the last two of three payments of the returned file. Another file then pays respentCount requests with the references 11 and up.
+func (f *fakeNetwork) respendLostCoins(t *testing.T, respentCount byte) *Wallet {
+	wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+	for reference := range byte(3) {
+		requirePaid(t, wallet, newRequest(100, 1+reference), false)
+	}
+	time.Sleep(10 * time.Second)
+	f.applied, f.balance = f.applied[:1], genesis.TestWalletBalance-100
+	other := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+	other.config.ConfirmUnpaid = confirmAnyRequest
+	for reference := range respentCount {
+		requirePaid(t, other, newRequest(1, 11+reference), false)
+	}
+	time.Sleep(10 * time.Second)
+	return f.reopenWallet(t, wallet, f.serveHonestly)
+}
+
+// KB2022.
+func TestRepeatReportsNoPaymentWhoseCoinAnotherFileHasRespent(t *testing.T) {
+	for respentCount := byte(1); respentCount <= 3; respentCount++ {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			wallet := f.respendLostCoins(t, respentCount)
+			requirePaid(t, wallet, newRequest(100, 1), true)
+			_, _, err := wallet.Send(t.Context(), newRequest(100, 2))
+			requireErrorText(t, err, CodeConfirmationRequired)
+			wallet.config.ConfirmUnpaid = confirmAnyRequest
+			requirePaid(t, wallet, newRequest(100, 2), false)
+			requirePaid(t, wallet, newRequest(100, 3), false)
+			f.requireDebit(t, 300+uint64(respentCount))
+		})
+	}
+}
+
+// KB1833.
+func TestRequestOfAFileThatHasRespentAllLostCoinsNeedsAConfirmation(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		_, _, err := f.respendLostCoins(t, 2).Send(t.Context(), newRequest(1, 11))
+		f.requireDebit(t, 102)
+		requireErrorText(t, err, CodeConfirmationRequired)
+	})
+}

@@ -209,20 +209,6 @@ func (w *Wallet) runPurchase(ctx context.Context, purchase walletstate.StartPurc
 	return reply, settlements, err
 }
 
-// compareSale returns the latest record of request. It first compares a paid one with the ledger, which a restore can have rolled back.
-func (w *Wallet) compareSale(ctx context.Context, request payment.Request) (walletstate.Record, error) {
-	record, _, err := w.lockAndFindSale(request)
-	if err != nil || !record.IsVerified || !record.GetStatus().IsPaid() {
-		return record, err
-	}
-	if _, _, err = w.runCall(ctx, func(id walletstate.CallID) (walletstate.Event, error) {
-		return walletstate.StartComparison{Call: id, Record: record}, nil
-	}); err == nil {
-		record, _, err = w.lockAndFindSale(request)
-	}
-	return record, err
-}
-
 func (w *Wallet) lockAndFindSale(request payment.Request) (record walletstate.Record, isFound bool, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

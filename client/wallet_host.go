@@ -98,14 +98,18 @@ func (w *Wallet) loadLostSales(proof *walletstate.AccountProofEnded) (err error)
 	return err
 }
 
-func (w *Wallet) endTask(event walletstate.Event) {
+// endTask applies all events before any call advances.
+func (w *Wallet) endTask(events ...walletstate.Event) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	// After Close, a task without an outcome would only be started again.
-	if ended, hasPayment := event.(walletstate.PaymentTaskEnded); hasPayment && ended.Status == payment.StatusPending && !ended.IsForgotten && w.lifetime.Err() != nil {
-		return
+	for _, event := range events {
+		// After Close, a task without an outcome would only be started again.
+		if ended, hasPayment := event.(walletstate.PaymentTaskEnded); hasPayment && ended.Status == payment.StatusPending && !ended.IsForgotten && w.lifetime.Err() != nil {
+			return
+		}
+		w.applyEvent(event)
 	}
-	if w.applyEvent(event); w.taskEnded != nil {
+	if w.taskEnded != nil {
 		close(w.taskEnded)
 		w.taskEnded = nil
 	}

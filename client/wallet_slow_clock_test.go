@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/walletstate"
 	"voltra.dev/voltra/payment"
 )
@@ -74,9 +73,7 @@ func TestReplayedProofAfterARaisedEpochFakesNoRestore(t *testing.T) {
 	require.False(t, replayProofToSlowClock(t, true, 1000))
 }
 
+// KB2080
 func TestReplayedProofOfTheOnlyGatewayFakesNoRestore(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB2080", "the wallet assumes a restore") {
-		return
-	}
-	require.False(t, replayProofToSlowClock(t, false, 0), "the wallet assumes a restore")
+	require.False(t, replayProofToSlowClock(t, false, 0))
 }

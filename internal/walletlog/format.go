@@ -3,7 +3,7 @@ package walletlog
 // The log is a header followed by writes. Each part ends with its big-endian CRC-32C. docs/formats/payment.md has the fields.
 //
 //	header: "voltra/wallet/5\n" | network_id 32 | payer 32 | index_generation u64 | synced_size u64 | refund_count u64 | crc
-//	write:  record length u16 | 9 counters u64 | record, or nothing | crc
+//	write:  record length u16 | 10 counters u64 | record, or nothing | crc
 //	record: 0x80 + state u8 | payment | signature 64 | handed_over_at u64 | epoch u64 | paid_at u64 | reason u8 | flags u8
 //
 // The header is updated in place, which is atomic within one sector. synced_size is written after the
@@ -24,12 +24,12 @@ import (
 const (
 	currentVersion = 5
 	magic          = "voltra/wallet/5\n"
-	// version4Magic starts a file with the same layout, in which no payment is lost.
+	// version4Magic starts a file whose writes lack the last counter, and in which no payment is lost.
 	version4Magic = "voltra/wallet/4\n"
 	ownerSize     = 32 + 32
 	headerSize    = len(magic) + ownerSize + 3*8 + crc32.Size
-	// writePrefixSize is the number of bytes before the record of a write.
-	writePrefixSize = 2 + 9*8
+	// counterCount is the number of counters in a write.
+	counterCount = 10
 	// recordSuffixSize is the number of bytes after the payment of a record.
 	recordSuffixSize = len(payment.Signature{}) + 3*8 + 2
 	// recordMarker tells a record from one of an earlier version, which the index can hold too.
@@ -100,9 +100,9 @@ func (d *decodedLog) extendsSource(source []byte) bool {
 
 // decodeLog drops a torn tail.
 func decodeLog(encoded []byte, account owner) (decodedLog, error) {
-	version := currentVersion
+	version, storedCounterCount := currentVersion, counterCount
 	if bytes.HasPrefix(encoded, []byte(version4Magic)) {
-		version = 4
+		version, storedCounterCount = 4, counterCount-1
 	} else if !bytes.HasPrefix(encoded, []byte(magic)) {
 		return decodeLegacyLog(encoded, account)
 	}
@@ -111,7 +111,7 @@ func decodeLog(encoded []byte, account owner) (decodedLog, error) {
 		return decodedLog{}, err
 	}
 	decoded, rest := decodedLog{version: version, indexGeneration: fields[0], syncedSize: fields[1], refundCount: fields[2]}, writes
-	for write, size := decodeWrite(rest); size > 0; write, size = decodeWrite(rest) {
+	for write, size := decodeWrite(rest, storedCounterCount); size > 0; write, size = decodeWrite(rest, storedCounterCount) {
 		if decoded.Counters, rest = write.Counters, rest[size:]; write.Record.State != 0 {
 			decoded.Records = append(decoded.Records, write.Record)
 		}
@@ -131,19 +131,21 @@ func appendWrite(buffer []byte, write *walletstate.Write) []byte {
 	buffer = append(buffer, 0, 0)
 	for _, value := range [...]uint64{
 		counters.SpentCount, counters.BaseCount, counters.ExplainedCount, counters.ProvenCheckpoint, uint64(counters.SkippedAtMillis), counters.AssumedCount, counters.HighestEpoch,
-		counters.TrustedSpendCount, counters.TrustedCheckpointCount,
+		counters.TrustedSpendCount, counters.TrustedCheckpointCount, uint64(counters.ProvenAtMillis),
 	} {
 		buffer = binary.BigEndian.AppendUint64(buffer, value)
 	}
+	recordStart := len(buffer)
 	if write.Record.State != 0 {
 		buffer = appendRecord(buffer, &write.Record)
 	}
-	binary.BigEndian.PutUint16(buffer[start:], uint16(len(buffer)-start-writePrefixSize))
+	binary.BigEndian.PutUint16(buffer[start:], uint16(len(buffer)-recordStart))
 	return appendCRC(buffer, start)
 }
 
 // decodeWrite returns a size of 0 unless encoded starts with a valid write.
-func decodeWrite(encoded []byte) (write walletstate.Write, size int) {
+func decodeWrite(encoded []byte, storedCounterCount int) (write walletstate.Write, size int) {
+	writePrefixSize := 2 + 8*storedCounterCount
 	if len(encoded) < writePrefixSize {
 		return write, 0
 	}
@@ -160,6 +162,9 @@ func decodeWrite(encoded []byte) (write walletstate.Write, size int) {
 		SpentCount: readCounter(0), BaseCount: readCounter(1), ExplainedCount: readCounter(2),
 		ProvenCheckpoint: readCounter(3), SkippedAtMillis: int64(readCounter(4)), AssumedCount: readCounter(5), HighestEpoch: readCounter(6),
 		TrustedSpendCount: readCounter(7), TrustedCheckpointCount: readCounter(8),
+	}
+	if storedCounterCount == counterCount {
+		write.Counters.ProvenAtMillis = int64(readCounter(9))
 	}
 	return write, recordEnd + crc32.Size
 }

@@ -98,8 +98,9 @@ func (p *purchase) proveDoubtfulSequence(m *Machine) {
 func (e AccountProofEnded) applyTo(m *Machine) {
 	c := &m.counters
 	m.account.isProving = false
-	if e.IsCurrent && !m.config.TrustsGateways {
-		c.dropLostEpochs(e.Checkpoint)
+	if !m.config.TrustsGateways {
+		c.dropLostEpochs(&e)
+		c.ProvenAtMillis = max(c.ProvenAtMillis, e.TimeMillis)
 	}
 	c.raiseSpentCount(e.NextSequence)
 	c.ProvenCheckpoint = max(c.ProvenCheckpoint, e.Checkpoint)

@@ -75,6 +75,9 @@ type PaymentTaskEnded struct {
 	IsUnfunded bool
 }
 
+// SaleRefuted is the verified refusal of a payment whose Record is verified as paid.
+type SaleRefuted struct{ Record Record }
+
 // GapClaimed is a gateway's claim that the payment of a running task waits for an earlier coin.
 type GapClaimed struct{ Task TaskID }
 

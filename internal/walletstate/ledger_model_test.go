@@ -29,6 +29,8 @@ type ledgerModel struct {
 	spends []modelSpend // by sequence number
 	// settlements holds the payment or void that has settled each request. It is zero for a replaced one.
 	settlements map[payment.RequestID]payment.Payment
+	// lostDuration is the time by which a restore has set the epochs back. The times of checkpoints continue.
+	lostDuration time.Duration
 }
 
 func (l *ledgerModel) getEpoch() uint64 { return 10 + uint64(l.now.Sub(startTime)/epochDuration) }
@@ -68,7 +70,7 @@ func (l *ledgerModel) applyEntry(fields payment.Payment) {
 }
 
 func (l *ledgerModel) proveAccount(checkpoint uint64) AccountProofEnded {
-	proof := AccountProofEnded{Checkpoint: checkpoint, IsCurrent: checkpoint+6 >= l.getEpoch(), TimeMillis: startTime.Add(time.Duration(int64(checkpoint)-10) * epochDuration).UnixMilli()}
+	proof := AccountProofEnded{Checkpoint: checkpoint, IsCurrent: checkpoint+6 >= l.getEpoch(), TimeMillis: startTime.Add(l.lostDuration + time.Duration(int64(checkpoint)-10)*epochDuration).UnixMilli()}
 	for _, spend := range l.spends {
 		if spend.epoch <= checkpoint {
 			proof.NextSequence++

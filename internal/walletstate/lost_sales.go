@@ -1,6 +1,6 @@
 package walletstate
 
-// A restore of the network can lose a payment that this file has verified as paid. Only a certified account marks a record as lost.
+// A restore of the network can lose a payment that this file has verified as paid. Only a certified account or a verified refusal marks a record as lost.
 // A purchase then treats it as pending, so it signs another payment only after the verified refusal of that one.
 
 import (
@@ -31,7 +31,7 @@ func listLostSales(nextSequence, highestEpoch uint64, sources ...iter.Seq[Record
 	}
 	for _, records := range sources {
 		for record := range records {
-			if hasUnspentCoin(&record) || record.IsVerified && record.GetStatus().IsPaid() && record.Signed.IsRanged() && record.Epoch >= firstEpoch {
+			if hasUnspentCoin(&record) || record.IsVerifiedAsPaid() && record.Signed.IsRanged() && record.Epoch >= firstEpoch {
 				lost = append(lost, record)
 			}
 		}
@@ -43,9 +43,7 @@ func listLostSales(nextSequence, highestEpoch uint64, sources ...iter.Seq[Record
 // LoadLostSales precedes the Step of proof. If that shows lost spends, it takes back the affected ones of the records that DropSettled has removed.
 func (m *Machine) LoadLostSales(proof *AccountProofEnded, indexed iter.Seq[Record]) {
 	counters := m.counters
-	if proof.IsCurrent {
-		counters.dropLostEpochs(proof.Checkpoint)
-	}
+	counters.dropLostEpochs(proof)
 	if !counters.precedeCheckpoint(proof.Checkpoint) || !m.lacksSpends(proof) {
 		return
 	}
@@ -58,8 +56,31 @@ func (m *Machine) LoadLostSales(proof *AccountProofEnded, indexed iter.Seq[Recor
 
 func (m *Machine) markLostSales(nextSequence uint64) {
 	for _, record := range listLostSales(nextSequence, m.counters.HighestEpoch, m.IterateSales()) {
-		record.State, record.IsVerified, record.Epoch = StateDeclined, false, max(record.Epoch, 1)
-		m.storeRecord(m.sales[record.GetSaleKey()], record)
+		m.markLostSale(m.sales[record.GetSaleKey()])
+	}
+}
+
+func (m *Machine) markLostSale(sale *entry) {
+	record := sale.Record
+	record.State, record.IsVerified, record.Epoch = StateDeclined, false, max(record.Epoch, 1)
+	m.storeRecord(sale, record)
+}
+
+// MayHaveRespentCoins reports whether another file can have spent the coin of a lost payment, and the latest account read has found a connection.
+func (m *Machine) MayHaveRespentCoins() bool {
+	return m.counters.SkippedAtMillis > 0 && m.account.latestRead.IsConnected
+}
+
+// applyTo also counts a coin as skipped: the account can have the expected sequence number, because another file has spent the lost coins.
+func (e SaleRefuted) applyTo(m *Machine) {
+	if m.sales[e.Record.GetSaleKey()] == nil {
+		m.setRecord(m.addEntry(&e.Record), e.Record)
+	}
+	if sale := m.sales[e.Record.GetSaleKey()]; sale.Record == e.Record {
+		if !m.hasLowerRead() { // Otherwise dropLostSpends counts them.
+			m.counters.SkippedAtMillis = undatedMillis
+		}
+		m.markLostSale(sale)
 	}
 }
 

@@ -56,7 +56,7 @@ func (m *model) runRepeatAfterRestore() {
 		m.startPurchase(first, StartPurchase{Request: m.newRequest(2, false), IsConfirmedUnpaid: true})
 		m.runUntilIdle(first)
 	case 1:
-		requests = slices.Delete(requests, len(m.spends), len(m.spends)+1) // TestRecordIsLostAfterAnotherFileHasRespentItsCoin has that one.
+		requests = slices.Delete(requests, len(m.spends), len(m.spends)+1) // runRefutedSale has that one.
 		m.startPurchase(second, StartPurchase{Request: requests[2], IsConfirmedUnpaid: true})
 		m.runUntilIdle(second)
 	}
@@ -75,6 +75,22 @@ func TestRepeatPaysOnceWhatARestoreHasLost(t *testing.T) {
 	runScenario(t, (*model).runRepeatAfterRestore)
 }
 
+// runRefutedSale lets the second file spend the only lost coin. The host of the first one then verifies the refusal of the lost payment.
+func (m *model) runRefutedSale() {
+	device, request := m.devices[0], m.payBeforeRestore(3, false)[3]
+	m.startPurchase(m.devices[1], StartPurchase{Request: m.newRequest(2, false), IsConfirmedUnpaid: true})
+	m.runUntilIdle(m.devices[1])
+	m.now = m.now.Add(6 * time.Second)
+	record, _ := device.machine.FindSale(GetSaleKey(request))
+	m.applyEvent(device, SaleRefuted{record})
+	require.Equal(m.t, StateFinal, m.repeatRequest(device, request).Record.State)
+	require.Equal(m.t, 1, m.countPayments(request))
+}
+
+// KB2022
+func TestRefutedSaleIsPaidOnce(t *testing.T) { runScenario(t, (*model).runRefutedSale) }
+
+// No gateway knows the outcome of the lost payment any more, so the host refutes no record.
 func TestRecordIsLostAfterAnotherFileHasRespentItsCoin(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB2022", "state of the lost payment") {
 		return

@@ -76,8 +76,13 @@ func (m *Machine) hasSupersededSubmission(open *entry) bool {
 	return false
 }
 
-// dropLostEpochs requires a current checkpoint. No epoch of its chain exceeds it by over maxEpochLag.
-func (c *Counters) dropLostEpochs(checkpoint uint64) {
+// dropLostEpochs acts on a current checkpoint, because no epoch of its chain exceeds it by over maxEpochLag.
+// To a slow clock, a replayed one is current too. Only that of a restored chain has a lower number and a later time than a verified one.
+func (c *Counters) dropLostEpochs(proof *AccountProofEnded) {
+	checkpoint := proof.Checkpoint
+	if !proof.IsCurrent || checkpoint < c.ProvenCheckpoint && proof.TimeMillis <= c.ProvenAtMillis {
+		return
+	}
 	if c.ProvenCheckpoint > checkpoint+maxEpochLag { // A restore has lost that checkpoint.
 		c.ProvenCheckpoint, c.HighestEpoch = checkpoint, checkpoint
 	}

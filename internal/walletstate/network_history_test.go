@@ -136,7 +136,7 @@ func TestFileAsksAfterARestoreHasLostItsSpends(t *testing.T) {
 	runScenario(t, (*model).runRestoreWithSecondFile)
 }
 
-// The sequence number equals that of the file, so the file asks for no proof.
+// The sequence number equals that of the file, so the file asks for no proof. No gateway knows the outcomes of the lost payments any more.
 func TestFileAsksAfterAnotherHasRespentAllItsLostCoins(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB1833", "the request is paid again") {
 		return

@@ -20,7 +20,7 @@ func (m *model) restoreOldBackup(backupAge time.Duration, knowsLostCheckpoint bo
 	require.Equal(m.t, StateFinal, m.sendRequest(device, m.newRequest(2, false)).Record.State)
 	m.restoreLedger(1)
 	// The model derives the epoch from m.now, so the offset keeps the clock of the device monotonic.
-	m.now, m.clockOffset = m.now.Add(-backupAge), backupAge
+	m.now, m.clockOffset, m.lostDuration = m.now.Add(-backupAge), backupAge, backupAge
 }
 
 // sendFromNewProcess returns the state of a new purchase, whose request has no expiry.

@@ -71,6 +71,9 @@ func (r *Record) isUnresolved() bool { return r.State == StatePending || r.IsVoi
 // IsFromVersion1 reports whether the outcome is from a file of version 1, which does not tell whether it was verified.
 func (r *Record) IsFromVersion1() bool { return !r.IsVerified && r.Epoch == 0 && r.PaidAtMillis == 0 }
 
+// IsVerifiedAsPaid reports whether evidence has shown the request as paid.
+func (r *Record) IsVerifiedAsPaid() bool { return r.IsVerified && r.GetStatus().IsPaid() }
+
 // IsLost reports whether the payment was verified as paid in epochs that a restore of the network has discarded.
 func (r *Record) IsLost() bool { return r.State == StateDeclined && r.Epoch != 0 }
 
@@ -133,6 +136,8 @@ type Counters struct {
 	AssumedCount uint64
 	// ProvenCheckpoint is the checkpoint of the newest verified account.
 	ProvenCheckpoint uint64
+	// ProvenAtMillis is the latest Unix time of a verified checkpoint, or 0.
+	ProvenAtMillis int64
 	// HighestEpoch is that of any outcome. A gateway can overstate it.
 	HighestEpoch uint64
 	// SkippedAtMillis is the Unix time of a checkpoint that holds the last coin which the wallet has not spent itself, undatedMillis, or 0.

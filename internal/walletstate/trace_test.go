@@ -44,7 +44,7 @@ func convertID(signed payment.Signed) any { return signed.ComputeID(network) }
 func convertCounters(c Counters) traceObject {
 	return traceObject{
 		"spentCount": c.SpentCount, "baseCount": c.BaseCount, "explainedCount": c.ExplainedCount, "assumedCount": c.AssumedCount, "provenCheckpoint": c.ProvenCheckpoint,
-		"highestEpoch": c.HighestEpoch, "skippedAtMillis": c.SkippedAtMillis, "trustedSpendCount": c.TrustedSpendCount, "trustedCheckpointCount": c.TrustedCheckpointCount,
+		"provenAtMillis": c.ProvenAtMillis, "highestEpoch": c.HighestEpoch, "skippedAtMillis": c.SkippedAtMillis, "trustedSpendCount": c.TrustedSpendCount, "trustedCheckpointCount": c.TrustedCheckpointCount,
 	}
 }
 
@@ -84,6 +84,8 @@ func convertEvent(event Event) traceObject {
 			"type": "paymentTaskEnded", "task": e.Task, "status": e.Status, "isVerified": e.IsVerified, "epoch": e.Epoch, "reason": e.Reason.String(),
 			"paidAtMillis": e.PaidAtMillis, "isForgotten": e.IsForgotten, "isDeclined": e.IsDeclined, "isUnfunded": e.IsUnfunded,
 		}
+	case SaleRefuted:
+		return traceObject{"type": "saleRefuted", "record": convertRecord(e.Record)}
 	case GapClaimed:
 		return traceObject{"type": "gapClaimed", "task": e.Task}
 	case AccountReadEnded:
@@ -173,6 +175,7 @@ func TestWriteTraces(t *testing.T) {
 		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runPendingPaymentAfterRestore()
 		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runRestoreOfOldBackup()
 		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runRepeatAfterRestore()
+		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runRefutedSale()
 		newModel(t, modelCase{2, false}, seed, json.NewEncoder(output)).runTrustedTime()
 		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runUnansweredSearch()
 		newModel(t, modelCase{1, false}, seed, json.NewEncoder(output)).runListWithSlowClock()

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
+import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import * as voltra from "../dist/index.js";
+import { ZERO_REFERENCE, computeSpendId } from "../dist/payment.js";
 import { attestOutcome, network, payer, proveAccounts, sale, startGateways } from "./fixture.js";
 import { createStorage } from "./memory_storage.js";
 
@@ -41,4 +43,25 @@ test("KB2263: the timeout of the task does not shorten the refutation", async (c
   const startMillis = performance.now();
   assert.equal((await proveEarlierAccount(context, (task) => task.abort())).isCurrent, true);
   assert.ok(performance.now() - startMillis > 1900);
+});
+
+test("KB2022, KB1833: a wallet notices that another has spent the coins that a restore has lost", async (context) => {
+  let [status, nextSequence] = ["final", 0];
+  const gateways = await startGateways(context, [async (url, request) => {
+    if (url.pathname.endsWith("/proof")) return proveAccounts([[payer.address, 1000n, BigInt(nextSequence)]])(url);
+    if (request.method === "GET") return { network_id: network.id, balance: "1000", next_sequence: `${nextSequence}` };
+    const body = await json(request);
+    const signed = voltra.parsePayment(JSON.stringify({ signature: "00".repeat(64), ...(body.payment ?? body) }));
+    const id = url.searchParams.get("subject") === "void" ? await computeSpendId(network.id, { ...signed, payee: signed.payer, amount: 0n, reference: ZERO_REFERENCE }) : await voltra.computePaymentId(network.id, signed);
+    nextSequence = Math.max(nextSequence, Number(signed.sequence) + 1);
+    return attestOutcome(id, status, [...Array(10).keys()]);
+  }]);
+  const [client, storage] = [new voltra.Client({ network, gateways }), createStorage()];
+  const sendFromNewWallet = async (byte) => {
+    const wallet = await client.openWallet({ key: payer, storage });
+    return wallet.sendPayment({ ...sale, reference: byte.repeat(16) }, { timeoutMillis: 60_000 }).finally(() => wallet.close());
+  };
+  for (const byte of ["01", "02"]) await sendFromNewWallet(byte);
+  status = "refused";
+  for (const byte of ["03", "01"]) await assert.rejects(sendFromNewWallet(byte), { code: "confirmation_required" });
 });

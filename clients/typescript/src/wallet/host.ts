@@ -5,6 +5,7 @@ import { computePaymentId } from "../payment.js";
 import { DEFAULT_TIMEOUT_MILLIS } from "../submission.js";
 import type { Actions, PaymentTask, Reply, StartCall, Task, WalletEvent } from "./events.js";
 import type { Machine } from "./machine.js";
+import { type PaymentRecord, isVerifiedPaid } from "./record.js";
 import { type Settlement, type WalletRequests, describeUnknown } from "./requests.js";
 import { QUERY_TIMEOUT_MILLIS } from "./state.js";
 import { type WalletStorage, compactRecords, formatHeader, formatWrite, parseLines } from "./storage.js";
@@ -99,10 +100,35 @@ export class WalletHost {
     return settlement;
   }
 
+  /** A restore of the network loses that one first. client/wallet_restore.go does the same. */
+  #findNewestSale(): PaymentRecord | undefined {
+    let newest: PaymentRecord | undefined;
+    for (const { record } of this.machine.sales.values()) if (isVerifiedPaid(record) && (record.epoch ?? 0) >= (newest?.epoch ?? 0)) newest = record;
+    return newest;
+  }
+
+  /** Asks for the outcome of a paid record, and returns an event after a verified refusal. */
+  async #refuteSale(record: PaymentRecord | undefined, outerSignal: AbortSignal): Promise<WalletEvent[]> {
+    if (!record || this.machine.config.trustsGateways) return [];
+    const task = { kind: "observe", id: 0, call: 0, signed: record.signed, timeoutMillis: QUERY_TIMEOUT_MILLIS, graceMillis: 0 } as PaymentTask;
+    const { ended } = await runWithTimeout(task.timeoutMillis, outerSignal, (signal) => this.requests.runPaymentTask(task, signal));
+    return ended.status === "refused" ? [{ type: "saleRefuted", record }] : [];
+  }
+
+  /** Asks for the outcome of a paid record if another wallet can have spent its coin after a restore, and the latest account read has found a connection. */
+  async compareOutcome(record: PaymentRecord, callerSignal?: AbortSignal): Promise<void> {
+    const [{ counters, account }, signal] = [this.machine, AbortSignal.any([this.#lifetime.signal, ...(callerSignal ? [callerSignal] : [])])];
+    if (counters.skippedAtMillis <= 0 || !account.latestRead.isConnected || signal.aborted) return;
+    await this.#trackPromise(this.#refuteSale(record, signal).then((refutations) => Promise.all(refutations.map((event) => this.#applyEvent(event)))));
+  }
+
   #runBackgroundTask(task: Task): Promise<unknown> {
     const timeoutMillis = ("graceMillis" in task ? task.graceMillis : 0) + (task.timeoutMillis || DEFAULT_TIMEOUT_MILLIS);
     return runWithTimeout<unknown>(timeoutMillis, this.#lifetime.signal, async (signal) => {
-      if (task.kind === "readAccount") return this.#applyEvent({ type: "accountReadEnded", ...(await this.requests.readAccount(signal)) });
+      if (task.kind === "readAccount") {
+        const [read, refutations] = await Promise.all([this.requests.readAccount(signal), this.#refuteSale(this.#findNewestSale(), signal)]);
+        return Promise.all([{ type: "accountReadEnded" as const, ...read }, ...refutations].map((event) => this.#applyEvent(event)));
+      }
       if (task.kind === "proveAccount") return this.#applyEvent({ type: "accountProofEnded", ...(await this.requests.proveAccount(task, signal, this.#lifetime.signal)) });
       if (task.kind === "searchAmount") return this.#applyEvent({ type: "amountSearchEnded", task: task.id, ...(await this.requests.findPaidAmount(task.request, signal, task.isStrict)) });
       return this.#runPaymentTask(task, signal);

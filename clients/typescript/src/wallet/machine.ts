@@ -1,6 +1,6 @@
 // Dispatches the events of a wallet. It does no I/O other than signing, and reads no clock.
 import { type Actions, type Reply, type WalletEvent, failCall } from "./events.js";
-import { createComparison } from "./comparison.js";
+import { applyRefutation, createComparison } from "./comparison.js";
 import { Purchase } from "./purchase.js";
 import { isExpired } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, type Entry, WalletState } from "./state.js";
@@ -55,6 +55,7 @@ export class Machine extends WalletState {
         return void this.searches.delete(event.task);
       case "gapClaimed": // If the wallet shows no gap, the network can have lost spends.
         return (this.tasks.get(event.task)?.entry.minSequence ?? Infinity) <= this.counters.spentCount ? startProof(this) : undefined;
+      case "saleRefuted": return applyRefutation(this, event.record);
       case "writeFailed": this.hasWriteFailed = true;
     }
   }

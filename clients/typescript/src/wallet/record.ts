@@ -46,6 +46,8 @@ export const INITIAL_COUNTERS = {
   /** An unverified sequence number from trusted gateways. */
   assumedCount: 0,
   provenCheckpoint: 0,
+  /** The latest time of a verified checkpoint, or 0. */
+  provenAtMillis: 0,
   highestEpoch: 0,
   /** The time of a checkpoint that holds the last coin which the wallet has not spent itself, UNDATED_MILLIS, or 0. It is negated after the retention. */
   skippedAtMillis: 0,

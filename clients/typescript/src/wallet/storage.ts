@@ -3,7 +3,7 @@ import { formatPayment, parsePayment } from "../payment.js";
 import type { Write } from "./events.js";
 import { type Content, INITIAL_COUNTERS, type PaymentRecord, getRecordKey, isUnresolved } from "./record.js";
 
-/** Version 1 lacks the state "lost". */
+/** Version 1 lacks the state "lost" and the counter provenAtMillis. */
 const FORMAT_VERSION = 2;
 
 /** The durable log of one key on one device. It holds no secret, and only one wallet may use it at a time. */
@@ -31,7 +31,7 @@ export function parseRecord(fields: { signed: unknown }): PaymentRecord {
 export function parseLines([actualHeader, ...lines]: string[], header: string): Content {
   if (actualHeader !== header) throw new RangeError(`the wallet's storage starts with ${actualHeader?.slice(0, 300)}, expected ${header}`);
   const writes = lines.map((line) => JSON.parse(line));
-  return { counters: writes.at(-1)?.counters ?? INITIAL_COUNTERS, records: writes.filter(({ record }) => record).map(({ record }) => parseRecord(record)) };
+  return { counters: { ...INITIAL_COUNTERS, ...writes.at(-1)?.counters }, records: writes.filter(({ record }) => record).map(({ record }) => parseRecord(record)) };
 }
 
 /** Returns the last record of each payment that is unresolved, or is the latest of its request and expires from cutoffSeconds on. */

@@ -129,7 +129,9 @@ function markLostSales(m: WalletState, nextSequence: number): void {
 export async function applyAccountProof(m: WalletState, proof: AccountProof): Promise<void> {
   const [{ counters }, { nextSequence, checkpoint, isCurrent, timeMillis, hasLaterPayments }] = [m, proof];
   m.account.isProving = false;
-  if (isCurrent && !m.config.trustsGateways) { // Later epochs are lost in a restore, or overstated.
+  const isReplay = checkpoint < counters.provenCheckpoint && timeMillis <= counters.provenAtMillis; // To a slow clock, it can be current.
+  if (!m.config.trustsGateways) counters.provenAtMillis = Math.max(counters.provenAtMillis, timeMillis);
+  if (isCurrent && !isReplay && !m.config.trustsGateways) { // Later epochs are lost in a restore, or overstated.
     if (counters.provenCheckpoint > checkpoint + MAX_EPOCH_LAG) counters.provenCheckpoint = counters.highestEpoch = checkpoint;
     counters.highestEpoch = Math.min(counters.highestEpoch, checkpoint + MAX_EPOCH_LAG);
   }

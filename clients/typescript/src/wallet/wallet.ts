@@ -144,7 +144,9 @@ export class Wallet {
   /** @internal Is findRecord, but first compares a paid record with the ledger. */
   async compareRecord(request: PaymentRequest, options: WaitOptions): Promise<PaymentRecord | undefined> {
     const record = this.findRecord(request);
-    if (record && isVerifiedPaid(record)) await this.#runCall((call) => ({ type: "comparison", call, record }), options);
+    if (!record || !isVerifiedPaid(record)) return record;
+    await this.#runCall((call) => ({ type: "comparison", call, record }), options);
+    await this.host.compareOutcome(record, options.signal);
     return this.findRecord(request);
   }
 
