@@ -43,6 +43,18 @@ func (m *Monitor) startHearing() {
 	m.config.Voter.RecordSilence(m.hearing.silence)
 }
 
+// ContinueHearing removes the silence of the start after a boundary, if previous has heard the others until now.
+// They have then learned the boundary at the same time, and can have decided nothing of the new configuration before.
+func (m *Monitor) ContinueHearing(now time.Time, previous *Monitor) {
+	lastGapEnd := max(previous.hearing.silence.End, previous.hearing.loss.period.End)
+	if now.Sub(previous.env.GetTime()) > maxStatusInterval || now.Sub(previous.contact.origin)-lastGapEnd <= silenceCatchUpTime {
+		return
+	}
+	state, elapsed := &m.hearing, now.Sub(m.contact.origin)
+	state.silence, state.heardAt, state.loss.heardAt = snow.Silence{}, elapsed, elapsed
+	m.config.Voter.RecordSilence(state.silence)
+}
+
 // detectSilence extends the silence to now if too few other members have been heard for maxStatusInterval, or this validator does not vote yet.
 func (m *Monitor) detectSilence(now time.Time) {
 	state, parameters, elapsed := &m.hearing, &m.config.Members.Parameters, now.Sub(m.contact.origin)
