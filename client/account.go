@@ -70,7 +70,8 @@ func getAccountFallbackWait(account Account) time.Duration {
 
 // queryAccountProof also waits for earlier.PendingCheckpoint, unless the gateway that has claimed it withdraws the claim.
 func (c *Client) queryAccountProof(ctx context.Context, address payment.Address, minCheckpoint uint64, earlier Account) (Account, error) {
-	minCheckpoint, awaitedCheckpoint := max(minCheckpoint, c.certified.getHighestNumber(), c.config.Network.getFirstHeaderNumber()), earlier.PendingCheckpoint
+	minCheckpoint, awaitedCheckpoint := max(minCheckpoint, c.config.Network.getFirstHeaderNumber()), earlier.PendingCheckpoint
+	newest := c.certified.getNewest()
 	return queryPreferred(ctx, c, getAccountFallbackWait, func(ctx context.Context, gateway string) (Account, uint64, error) {
 		number := minCheckpoint
 		if gateway != earlier.Gateway {
@@ -80,6 +81,10 @@ func (c *Client) queryAccountProof(ctx context.Context, address payment.Address,
 			response, err := c.awaitAccountProof(ctx, gateway, address, number)
 			if err != nil {
 				return Account{}, 0, err
+			}
+			if header, err := c.decodeHeader(response.Header); err == nil && number < newest.number && newest.isAfter(header) {
+				number = newest.number
+				continue
 			}
 			if response.PendingCheckpoint != 0 && response.Checkpoint < awaitedCheckpoint {
 				number = max(number, response.Checkpoint+1)

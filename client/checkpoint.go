@@ -35,9 +35,16 @@ const (
 
 // certifiedRoots holds the snapshot roots whose certificates a client has verified or is fetching. The zero value is ready.
 type certifiedRoots struct {
-	mutex         sync.Mutex
-	roots         map[payment.Hash]*certifiedRoot
-	highestNumber uint64
+	mutex  sync.Mutex
+	roots  map[payment.Hash]*certifiedRoot
+	newest chainPosition
+}
+
+// chainPosition orders checkpoints. A recent one with a lower number and a later time follows a restore of the network, after which the time floor lags.
+type chainPosition struct{ number, timeMillis uint64 }
+
+func (p chainPosition) isAfter(header *ledger.Header) bool {
+	return p.number > header.Number && (p.timeMillis >= header.TimeMillis || !isRecent(header))
 }
 
 type certifiedRoot struct {
@@ -58,10 +65,10 @@ func (r *certifiedRoots) getRoot(hash payment.Hash) *certifiedRoot {
 	return r.roots[hash]
 }
 
-func (r *certifiedRoots) getHighestNumber() uint64 {
+func (r *certifiedRoots) getNewest() chainPosition {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.highestNumber
+	return r.newest
 }
 
 // GetLatestCheckpoint returns the newest certified checkpoint, verified. The open epoch is at least its number plus 3.
@@ -181,7 +188,9 @@ func (c *Client) certifyHeader(ctx context.Context, gateway string, header *ledg
 	root.isVerified.Store(true)
 	c.certified.mutex.Lock()
 	defer c.certified.mutex.Unlock()
-	c.certified.highestNumber = max(c.certified.highestNumber, header.Number)
+	if newest := &c.certified.newest; !newest.isAfter(header) {
+		*newest = chainPosition{header.Number, header.TimeMillis}
+	}
 	return nil
 }
 

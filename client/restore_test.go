@@ -254,3 +254,17 @@ func TestRequestOfAFileThatHasRespentAllLostCoinsNeedsAConfirmation(t *testing.T
 		requireErrorText(t, err, CodeConfirmationRequired)
 	})
 }
+
+// KB1770.
+func TestRunningClientReadsAnAccountAfterARestore(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		c, lastEpoch := f.newClient(t, f.serveGateway), f.closeEpoch()
+		time.Sleep(time.Hour)
+		lost := requireValue(c.GetAccount(t.Context(), payerKey.GetAddress()))
+		f.restoreNetwork(lastEpoch, 20*time.Second)
+		restored, err := c.GetAccount(t.Context(), payerKey.GetAddress())
+		require.NoError(t, err)
+		require.True(t, restored.IsVerified)
+		require.Less(t, restored.Checkpoint.Number, lost.Checkpoint.Number)
+	})
+}

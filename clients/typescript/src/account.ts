@@ -1,7 +1,7 @@
 // Account reads and their proofs. client/account.go does the same, and docs/formats/snapshot.md has the bytes.
 import { decodeAddress } from "./address.js";
 import { type Bytes, computeHash, decodeBase64, encodeHex, encodeText } from "./bytes.js";
-import { type CheckpointReader, POLL_INTERVAL_MILLIS, isRecent, rankHeader } from "./checkpoint.js";
+import { type ChainPosition, type CheckpointReader, POLL_INTERVAL_MILLIS, isAfter, isRecent, rankHeader } from "./checkpoint.js";
 import { type Checkpoint, type Header, decodeHeader } from "./header.js";
 import { requireThat } from "./reader.js";
 import { waitMillis } from "./http.js";
@@ -60,14 +60,18 @@ export async function verifyAccountProof(header: Header, address: string, proof:
   return { index, balance: values.getBigUint64(0, true), nextSequence: values.getBigUint64(8, true) };
 }
 
-/** Asks one gateway. It also waits for earlier.pendingCheckpoint, unless the gateway that has claimed it withdraws the claim. */
-export async function queryAccountAt(reader: CheckpointReader, gateway: string, address: string, minCheckpoint: number, earlier: Account | undefined, signal: AbortSignal): Promise<RankedValue<Account>> {
+/** Asks one gateway. It also waits for earlier.pendingCheckpoint, unless the gateway that has claimed it withdraws the claim, and for a checkpoint that does not precede newest. */
+export async function queryAccountAt(reader: CheckpointReader, gateway: string, address: string, minCheckpoint: number, earlier: Account | undefined, signal: AbortSignal, newest?: ChainPosition): Promise<RankedValue<Account>> {
   const awaitedNumber = earlier?.pendingCheckpoint ?? 0;
   for (let minNumber = Math.max(minCheckpoint, gateway === earlier?.gateway ? 0 : awaitedNumber); ; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
     const body = await reader.awaitCertified(gateway, `/v1/accounts/${address}/proof?min_checkpoint=${minNumber}`, signal);
     const header = await decodeHeader(reader.roots.network, `${body.header}`);
     const { checkpoint } = header;
     requireThat(checkpoint.number >= minNumber, `header has the number ${checkpoint.number}, expected at least ${minNumber}`);
+    if (newest && isAfter(newest, header)) {
+      minNumber = newest.number;
+      continue;
+    }
     const claimedNumber = Number.isSafeInteger(body.pending_checkpoint) ? Math.max(body.pending_checkpoint as number, 0) : 0;
     if (claimedNumber > 0 && checkpoint.number < awaitedNumber) {
       minNumber = checkpoint.number + 1;
@@ -83,8 +87,8 @@ export async function queryAccountAt(reader: CheckpointReader, gateway: string, 
 }
 
 export function queryCertifiedAccount(reader: CheckpointReader, address: string, minCheckpoint: number, earlier?: Account): Promise<Account> {
-  const lowestNumber = Math.max(minCheckpoint, reader.roots.highestNumber, reader.roots.network.firstHeaderNumber);
-  return reader.queryGateways((gateway, signal) => queryAccountAt(reader, gateway, address, lowestNumber, earlier, signal));
+  const [lowestNumber, { newest }] = [Math.max(minCheckpoint, reader.roots.network.firstHeaderNumber), reader.roots];
+  return reader.queryGateways((gateway, signal) => queryAccountAt(reader, gateway, address, lowestNumber, earlier, signal, newest));
 }
 
 export async function queryAccount(reader: CheckpointReader, address: string): Promise<Account> {

@@ -13,9 +13,14 @@ const MAX_FALLBACK_MILLIS = 5000;
 const MAX_CACHED_ROOT_COUNT = 1024;
 export const POLL_INTERVAL_MILLIS = 250;
 
+/** Orders checkpoints. A recent one with a lower number and a later time follows a restore of the network, after which the time floor lags. */
+export type ChainPosition = { number: number; timeMillis: number };
+
+export const isAfter = (position: ChainPosition, header: Header) => position.number > header.checkpoint.number && (position.timeMillis >= header.timeMillis || !isRecent(header));
+
 /** The snapshot roots whose certificates a client has verified or is fetching. */
 export class CertifiedRoots {
-  highestNumber = 0;
+  newest: ChainPosition = { number: 0, timeMillis: 0 };
   readonly #roots = new Map<string, { isVerified: boolean; lastFetches: Map<string, Promise<unknown>> }>();
 
   constructor(readonly network: Network, readonly updater: Updater) {}
@@ -35,7 +40,8 @@ export class CertifiedRoots {
       const { certificate } = await this.updater.fetchCertified(gateway, `/v1/checkpoints/${checkpoint.number}/proof`, signal);
       await this.network.chain.verifyHeader(header, decodeBase64(`${certificate}`));
       this.network.recordHeader(header);
-      [root.isVerified, this.highestNumber] = [true, Math.max(this.highestNumber, checkpoint.number)];
+      root.isVerified = true;
+      if (!isAfter(this.newest, header)) this.newest = { number: checkpoint.number, timeMillis: header.timeMillis };
     };
     // Other gateways can name other checkpoints.
     if (transferMillis > 0) return link.runInTurn(Math.max(concurrentMillis, transferMillis < remainingMillis ? transferMillis : 0), signal, fetchCertificate);

@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Client } from "../dist/index.js";
+import { certifyHeader, network, payer, proveAccounts, startGateways } from "./fixture.js";
 import { createStorage } from "./memory_storage.js";
 import { getNowSeconds, startLedger, takeFare } from "./reserve_ledger.js";
 
@@ -53,3 +55,19 @@ for (const isExtension of [false, true]) {
     assert.ok([...ledger.registers.values()].includes(BigInt(deadline)));
   });
 }
+
+test("KB1770: a running client reads an account after a restore, and no earlier checkpoint of one chain", async (context) => {
+  const serveProof = proveAccounts([[payer.address, 1000n, 0n]]);
+  let served = { number: 900, timeMillis: Date.now() - 2000 };
+  const gateways = await startGateways(context, [(url) => {
+    if (Number(url.searchParams.get("min_checkpoint")) > served.number) return [404, { code: "checkpoint_not_found" }];
+    const proof = serveProof(url);
+    return { ...proof, ...certifyHeader({ template: proof.header, ...served }) };
+  }]);
+  const client = new Client({ network, gateways });
+  assert.equal((await client.getAccount(payer.address)).checkpoint.number, 900);
+  served = { number: 899, timeMillis: served.timeMillis - 2000 };
+  await assert.rejects(client.getAccount(payer.address, 600));
+  served = { number: 20, timeMillis: Date.now(), timeFloorMillis: Date.now() - 3_600_000 };
+  assert.equal((await client.getAccount(payer.address)).checkpoint.number, 20);
+});

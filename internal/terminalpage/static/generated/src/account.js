@@ -1,6 +1,6 @@
 import { decodeAddress } from "./address.js";
 import { computeHash, decodeBase64, encodeHex, encodeText } from "./bytes.js";
-import { POLL_INTERVAL_MILLIS, isRecent, rankHeader } from "./checkpoint.js";
+import { POLL_INTERVAL_MILLIS, isAfter, isRecent, rankHeader } from "./checkpoint.js";
 import { decodeHeader } from "./header.js";
 import { requireThat } from "./reader.js";
 import { waitMillis } from "./http.js";
@@ -36,13 +36,17 @@ export async function verifyAccountProof(header, address, proof) {
     const values = new DataView(account.element.buffer);
     return { index, balance: values.getBigUint64(0, true), nextSequence: values.getBigUint64(8, true) };
 }
-export async function queryAccountAt(reader, gateway, address, minCheckpoint, earlier, signal) {
+export async function queryAccountAt(reader, gateway, address, minCheckpoint, earlier, signal, newest) {
     const awaitedNumber = earlier?.pendingCheckpoint ?? 0;
     for (let minNumber = Math.max(minCheckpoint, gateway === earlier?.gateway ? 0 : awaitedNumber);; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
         const body = await reader.awaitCertified(gateway, `/v1/accounts/${address}/proof?min_checkpoint=${minNumber}`, signal);
         const header = await decodeHeader(reader.roots.network, `${body.header}`);
         const { checkpoint } = header;
         requireThat(checkpoint.number >= minNumber, `header has the number ${checkpoint.number}, expected at least ${minNumber}`);
+        if (newest && isAfter(newest, header)) {
+            minNumber = newest.number;
+            continue;
+        }
         const claimedNumber = Number.isSafeInteger(body.pending_checkpoint) ? Math.max(body.pending_checkpoint, 0) : 0;
         if (claimedNumber > 0 && checkpoint.number < awaitedNumber) {
             minNumber = checkpoint.number + 1;
@@ -58,8 +62,8 @@ export async function queryAccountAt(reader, gateway, address, minCheckpoint, ea
     }
 }
 export function queryCertifiedAccount(reader, address, minCheckpoint, earlier) {
-    const lowestNumber = Math.max(minCheckpoint, reader.roots.highestNumber, reader.roots.network.firstHeaderNumber);
-    return reader.queryGateways((gateway, signal) => queryAccountAt(reader, gateway, address, lowestNumber, earlier, signal));
+    const [lowestNumber, { newest }] = [Math.max(minCheckpoint, reader.roots.network.firstHeaderNumber), reader.roots];
+    return reader.queryGateways((gateway, signal) => queryAccountAt(reader, gateway, address, lowestNumber, earlier, signal, newest));
 }
 export async function queryAccount(reader, address) {
     const account = await queryCertifiedAccount(reader, address, 0);

@@ -7,10 +7,11 @@ const MAX_CHECKPOINT_AGE_MILLIS = 13_000;
 const MAX_FALLBACK_MILLIS = 5000;
 const MAX_CACHED_ROOT_COUNT = 1024;
 export const POLL_INTERVAL_MILLIS = 250;
+export const isAfter = (position, header) => position.number > header.checkpoint.number && (position.timeMillis >= header.timeMillis || !isRecent(header));
 export class CertifiedRoots {
     network;
     updater;
-    highestNumber = 0;
+    newest = { number: 0, timeMillis: 0 };
     #roots = new Map();
     constructor(network, updater) {
         this.network = network;
@@ -34,7 +35,9 @@ export class CertifiedRoots {
             const { certificate } = await this.updater.fetchCertified(gateway, `/v1/checkpoints/${checkpoint.number}/proof`, signal);
             await this.network.chain.verifyHeader(header, decodeBase64(`${certificate}`));
             this.network.recordHeader(header);
-            [root.isVerified, this.highestNumber] = [true, Math.max(this.highestNumber, checkpoint.number)];
+            root.isVerified = true;
+            if (!isAfter(this.newest, header))
+                this.newest = { number: checkpoint.number, timeMillis: header.timeMillis };
         };
         if (transferMillis > 0)
             return link.runInTurn(Math.max(concurrentMillis, transferMillis < remainingMillis ? transferMillis : 0), signal, fetchCertificate);

@@ -39,7 +39,7 @@ async function findTransfer(call, wallet, payee, amount, sequence, checkpoint) {
     }
 }
 async function sendTransfer(call, wallet, request, timeoutMillis = Infinity) {
-    return wallet.sendPayment({ ...request, lastEpoch: await call.computeLastEpoch(TRANSFER_EPOCH_SECONDS) }, { ...call.options, timeoutMillis });
+    return wallet.sendKeyTransfer({ ...request, lastEpoch: await call.computeLastEpoch(TRANSFER_EPOCH_SECONDS) }, { ...call.options, timeoutMillis });
 }
 async function isLatestRecord(call, wallet, type, key, payerRecord, { paymentId, epoch }) {
     const hasSequence = (account, sequence) => account.nextSequence === sequence && (!account.isVerified || account.hasCurrentCheckpoint === true);

@@ -1,11 +1,20 @@
 import { failCall } from "./events.js";
+import { UNDATED_MILLIS, getRecordKey, isVerifiedPaid } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, MAX_EPOCH_LAG } from "./state.js";
 import { startAccountRead, startProof } from "./tasks.js";
+const hasLowerRead = ({ account: { latestRead }, counters }) => latestRead.hasClaim && latestRead.nextSequence < counters.spentCount;
+export function applyRefutation(m, record) {
+    const sale = m.sales.get(getRecordKey(record));
+    if (sale?.record.paymentId !== record.paymentId || !isVerifiedPaid(sale.record))
+        return;
+    if (!hasLowerRead(m))
+        m.counters.skippedAtMillis = UNDATED_MILLIS;
+    m.storeRecord(sale, { state: "lost", isVerified: false });
+}
 export function createComparison(m, record) {
     const [{ account }, initialProofCount] = [m, m.account.currentProofCount];
-    const hasLowerRead = () => account.latestRead.hasClaim && account.latestRead.nextSequence < m.counters.spentCount;
     const isAbsent = (nextSequence) => nextSequence <= record.signed.sequence || (record.epoch ?? 0) > (account.currentProof?.checkpoint ?? Infinity) + MAX_EPOCH_LAG;
-    const isDoubtful = () => hasLowerRead() && isAbsent(account.latestRead.nextSequence);
+    const isDoubtful = () => hasLowerRead(m) && isAbsent(account.latestRead.nextSequence);
     if (m.config.trustsGateways || (m.nowMillis < account.comparisonDueMillis && !isDoubtful()))
         return () => ({ isDone: true });
     let stage = "start";
@@ -19,7 +28,7 @@ export function createComparison(m, record) {
             stage = "read";
             startAccountRead(m);
         }
-        else if (stage === "read" && hasLowerRead()) {
+        else if (stage === "read" && hasLowerRead(m)) {
             stage = "proof";
             startProof(m, { minCheckpoint: isContradicted ? account.currentProof.checkpoint + 1 : 0 });
         }

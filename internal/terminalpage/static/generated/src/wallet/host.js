@@ -2,6 +2,7 @@ import { OutcomeUnknownError } from "../errors.js";
 import { runWithTimeout, waitMillis } from "../http.js";
 import { computePaymentId } from "../payment.js";
 import { DEFAULT_TIMEOUT_MILLIS } from "../submission.js";
+import { isVerifiedPaid } from "./record.js";
 import { describeUnknown } from "./requests.js";
 import { QUERY_TIMEOUT_MILLIS } from "./state.js";
 import { compactRecords, formatHeader, formatWrite, parseLines } from "./storage.js";
@@ -92,13 +93,35 @@ export class WalletHost {
             queueMicrotask(() => this.onSettle?.(settlement));
         return settlement;
     }
+    #findNewestSale() {
+        let newest;
+        for (const { record } of this.machine.sales.values())
+            if (isVerifiedPaid(record) && (record.epoch ?? 0) >= (newest?.epoch ?? 0))
+                newest = record;
+        return newest;
+    }
+    async #refuteSale(record, outerSignal) {
+        if (!record || this.machine.config.trustsGateways)
+            return [];
+        const task = { kind: "observe", id: 0, call: 0, signed: record.signed, timeoutMillis: QUERY_TIMEOUT_MILLIS, graceMillis: 0 };
+        const { ended } = await runWithTimeout(task.timeoutMillis, outerSignal, (signal) => this.requests.runPaymentTask(task, signal));
+        return ended.status === "refused" ? [{ type: "saleRefuted", record }] : [];
+    }
+    async compareOutcome(record, callerSignal) {
+        const [{ counters, account }, signal] = [this.machine, AbortSignal.any([this.#lifetime.signal, ...(callerSignal ? [callerSignal] : [])])];
+        if (counters.skippedAtMillis <= 0 || !account.latestRead.isConnected || signal.aborted)
+            return;
+        await this.#trackPromise(this.#refuteSale(record, signal).then((refutations) => Promise.all(refutations.map((event) => this.#applyEvent(event)))));
+    }
     #runBackgroundTask(task) {
         const timeoutMillis = ("graceMillis" in task ? task.graceMillis : 0) + (task.timeoutMillis || DEFAULT_TIMEOUT_MILLIS);
         return runWithTimeout(timeoutMillis, this.#lifetime.signal, async (signal) => {
-            if (task.kind === "readAccount")
-                return this.#applyEvent({ type: "accountReadEnded", ...(await this.requests.readAccount(signal)) });
+            if (task.kind === "readAccount") {
+                const [read, refutations] = await Promise.all([this.requests.readAccount(signal), this.#refuteSale(this.#findNewestSale(), signal)]);
+                return Promise.all([{ type: "accountReadEnded", ...read }, ...refutations].map((event) => this.#applyEvent(event)));
+            }
             if (task.kind === "proveAccount")
-                return this.#applyEvent({ type: "accountProofEnded", ...(await this.requests.proveAccount(task, signal)) });
+                return this.#applyEvent({ type: "accountProofEnded", ...(await this.requests.proveAccount(task, signal, this.#lifetime.signal)) });
             if (task.kind === "searchAmount")
                 return this.#applyEvent({ type: "amountSearchEnded", task: task.id, ...(await this.requests.findPaidAmount(task.request, signal, task.isStrict)) });
             return this.#runPaymentTask(task, signal);

@@ -1,5 +1,5 @@
 import { failCall } from "./events.js";
-import { createComparison } from "./comparison.js";
+import { applyRefutation, createComparison } from "./comparison.js";
 import { Purchase } from "./purchase.js";
 import { isExpired } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, WalletState } from "./state.js";
@@ -51,6 +51,7 @@ export class Machine extends WalletState {
                 return void this.searches.delete(event.task);
             case "gapClaimed":
                 return (this.tasks.get(event.task)?.entry.minSequence ?? Infinity) <= this.counters.spentCount ? startProof(this) : undefined;
+            case "saleRefuted": return applyRefutation(this, event.record);
             case "writeFailed": this.hasWriteFailed = true;
         }
     }

@@ -6,6 +6,7 @@ export const INITIAL_COUNTERS = {
     explainedCount: 0,
     assumedCount: 0,
     provenCheckpoint: 0,
+    provenAtMillis: 0,
     highestEpoch: 0,
     skippedAtMillis: 0,
     trustedSpendCount: 0,

@@ -11,12 +11,11 @@ import { parseUint64 } from "../values.js";
 import { formatAuthorizedVoid } from "../void.js";
 import { findProvenPayment } from "../wait_request.js";
 import { NO_READ } from "./events.js";
-import { getRecordRequest } from "./record.js";
+import { getRecordRequest, getSaleKey } from "./record.js";
 import { MAX_EPOCH_LAG, QUERY_TIMEOUT_MILLIS } from "./state.js";
 const MAX_ACCOUNT_AGE_MILLIS = 1000;
 const ARCHIVE_TIMEOUT_MILLIS = 1500;
 const MAX_QUERY_GATEWAY_COUNT = 16;
-const KEY_REFERENCE_PREFIX = "766f6c7472612f6b";
 const isKeyRecord = (address) => new TextDecoder().decode(decodeAddress(address).subarray(0, 7)) === "voltra/";
 export function describeUnknown(task, error) {
     return {
@@ -27,6 +26,7 @@ export function describeUnknown(task, error) {
 export class WalletRequests {
     context;
     key;
+    keyTransfers = new Set();
     constructor(context, key) {
         this.context = context;
         this.key = key;
@@ -71,7 +71,7 @@ export class WalletRequests {
     }
     findPaidAmount(request, outerSignal, needsHonestList = false) {
         const { ranking: { gateways }, network, trustGateways } = this.context;
-        const isKeyCommand = request.reference.startsWith(KEY_REFERENCE_PREFIX);
+        const isKeyCommand = this.keyTransfers.has(getSaleKey(request));
         const isStrict = needsHonestList && !isKeyCommand && !trustGateways;
         const hasSameExpiry = ({ expiresAt, ranged }) => expiresAt === request.expiresAt && ranged?.lastEpoch === request.lastEpoch;
         const requiredCount = isStrict ? Math.min(gateways.length, Math.floor(network.validatorCount / 5) + 1) : this.#confirmingCount;
@@ -103,14 +103,14 @@ export class WalletRequests {
             void Promise.all(Array.from({ length: Math.max(QUERY_FANOUT, 2 * requiredCount - 1) }, askNextGateway)).then(() => resolve({ isAnswered: !isStrict && emptyCount > 0 }));
         }));
     }
-    async proveAccount({ minSequence, minCheckpoint, expectedCheckpoint, timeoutMillis }, signal) {
+    async proveAccount({ minSequence, minCheckpoint, expectedCheckpoint, timeoutMillis }, signal, closeSignal) {
         let proven = { nextSequence: 0, checkpoint: 0, isCurrent: false, timeMillis: 0 };
         for (let nextCheckpoint = 1; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
             let account = await this.#queryAccount(nextCheckpoint, timeoutMillis, signal);
             if (!account)
                 continue;
             if (account.hasCurrentCheckpoint && account.checkpoint.number < expectedCheckpoint) {
-                [account, expectedCheckpoint] = [await this.#refuteRestore(account, expectedCheckpoint, signal), 0];
+                [account, expectedCheckpoint] = [await this.#refuteRestore(account, expectedCheckpoint, closeSignal), 0];
             }
             const { number, cutoffMillis } = account.checkpoint;
             proven = { nextSequence: Number(account.nextSequence), checkpoint: number, isCurrent: account.hasCurrentCheckpoint === true, timeMillis: cutoffMillis, hasLaterPayments: Boolean(account.pendingCheckpoint) };
@@ -123,15 +123,15 @@ export class WalletRequests {
     #queryAccount(minCheckpoint, timeoutMillis, signal) {
         return queryCertifiedAccount(this.createReader(timeoutMillis, signal), this.key.address, minCheckpoint).then((account) => (account.isVerified ? account : undefined), () => undefined);
     }
-    #refuteRestore(earlier, expectedCheckpoint, outerSignal) {
-        return runWithTimeout(QUERY_TIMEOUT_MILLIS, outerSignal, async (signal) => {
+    #refuteRestore(earlier, expectedCheckpoint, closeSignal) {
+        return runWithTimeout(QUERY_TIMEOUT_MILLIS, closeSignal, async (signal) => {
             for (; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
                 const later = await this.#queryAccount(Math.min(expectedCheckpoint, earlier.checkpoint.number + MAX_EPOCH_LAG), QUERY_TIMEOUT_MILLIS, signal);
                 if (later && (!later.hasCurrentCheckpoint || later.checkpoint.number >= expectedCheckpoint))
                     return later;
                 earlier = later ?? earlier;
             }
-            return earlier;
+            return { ...earlier, hasCurrentCheckpoint: !closeSignal.aborted };
         });
     }
     async runPaymentTask(task, signal, onGap) {

@@ -14,7 +14,7 @@ export function parseLines([actualHeader, ...lines], header) {
     if (actualHeader !== header)
         throw new RangeError(`the wallet's storage starts with ${actualHeader?.slice(0, 300)}, expected ${header}`);
     const writes = lines.map((line) => JSON.parse(line));
-    return { counters: writes.at(-1)?.counters ?? INITIAL_COUNTERS, records: writes.filter(({ record }) => record).map(({ record }) => parseRecord(record)) };
+    return { counters: { ...INITIAL_COUNTERS, ...writes.at(-1)?.counters }, records: writes.filter(({ record }) => record).map(({ record }) => parseRecord(record)) };
 }
 export function compactRecords(records, cutoffSeconds) {
     const lastRecords = [...new Map(records.map((record) => [record.paymentId, record])).values()];

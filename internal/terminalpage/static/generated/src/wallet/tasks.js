@@ -119,7 +119,10 @@ function markLostSales(m, nextSequence) {
 export async function applyAccountProof(m, proof) {
     const [{ counters }, { nextSequence, checkpoint, isCurrent, timeMillis, hasLaterPayments }] = [m, proof];
     m.account.isProving = false;
-    if (isCurrent && !m.config.trustsGateways) {
+    const isReplay = checkpoint < counters.provenCheckpoint && timeMillis <= counters.provenAtMillis;
+    if (!m.config.trustsGateways)
+        counters.provenAtMillis = Math.max(counters.provenAtMillis, timeMillis);
+    if (isCurrent && !isReplay && !m.config.trustsGateways) {
         if (counters.provenCheckpoint > checkpoint + MAX_EPOCH_LAG)
             counters.provenCheckpoint = counters.highestEpoch = checkpoint;
         counters.highestEpoch = Math.min(counters.highestEpoch, checkpoint + MAX_EPOCH_LAG);

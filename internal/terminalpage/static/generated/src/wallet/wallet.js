@@ -88,13 +88,19 @@ export class Wallet {
     async replaceKey(account, publicKey, options = {}) {
         return runCertifiedCall(this.context, options, (call) => createKeyRecord(call, this, KEY_RECORD_TYPES.signer, encodeAddress(decodeAddress(account)), encodeAddress(decodeAddress(publicKey))));
     }
+    sendKeyTransfer(request, options) {
+        this.host.requests.keyTransfers.add(getSaleKey(request));
+        return this.sendPayment(request, options);
+    }
     findRecord(request) {
         return this.host.machine.sales.get(getSaleKey(request))?.record;
     }
     async compareRecord(request, options) {
         const record = this.findRecord(request);
-        if (record && isVerifiedPaid(record))
-            await this.#runCall((call) => ({ type: "comparison", call, record }), options);
+        if (!record || !isVerifiedPaid(record))
+            return record;
+        await this.#runCall((call) => ({ type: "comparison", call, record }), options);
+        await this.host.compareOutcome(record, options.signal);
         return this.findRecord(request);
     }
     async waitUntilIdle(options = {}) {
