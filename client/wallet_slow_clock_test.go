@@ -77,3 +77,12 @@ func TestReplayedProofAfterARaisedEpochFakesNoRestore(t *testing.T) {
 func TestReplayedProofOfTheOnlyGatewayFakesNoRestore(t *testing.T) {
 	require.False(t, replayProofToSlowClock(t, false, 0))
 }
+
+// KB2263. The proof arrives 100 ms before the timeout of its task.
+func TestLateReplayLeavesTheRefutationItsTime(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, start := f.openWallet(t, getWalletPath(t), f.serveHonestly), time.Now()
+		wallet.proveAccount(limitTime(t, 100*time.Millisecond), &walletstate.Task{ExpectedCheckpoint: 100})
+		require.GreaterOrEqual(t, time.Since(start), walletstate.QueryTimeout)
+	})
+}

@@ -116,6 +116,9 @@ func (s *Supervisor) selectRoles() error {
 		if err := s.startMember(s.buildScope(history.GetSeriesEnd(number)), isContinuing); err != nil {
 			return err
 		}
+		if s.ended != nil {
+			s.member.replica.reads.ContinueHearing(s.now, s.ended.replica.reads)
+		}
 		if !isStart {
 			s.output.NextTick = s.member.Tick(s.now)
 			s.replayEarlyMessages()

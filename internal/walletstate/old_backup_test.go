@@ -59,3 +59,22 @@ func TestWalletPaysAfterARestoreFromAnOldBackup(t *testing.T) {
 	require.Equal(t, StateFinal, purchaseAfterRestore(0), "control with a current archive")
 	require.Equal(t, StateFinal, purchaseAfterRestore(time.Hour), "state of the purchase after a restore from a backup of an hour ago")
 }
+
+// To a slow clock, both replayed checkpoints are current. The file has verified no later one.
+func TestReplayAfterTheLastVerifiedCheckpointFakesNoRestore(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2080", "the wallet assumes a restore") {
+		return
+	}
+	m := newModel(t, modelCase{1, false}, 0, nil)
+	device := m.devices[0]
+	m.sendRequest(device, m.newRequest(2, false))
+	replayedNumber := m.getEpoch() + 3
+	m.now = m.now.Add(3 * maxEpochLag * epochDuration)
+	m.sendRequest(device, m.newRequest(2, false))
+	for _, number := range []uint64{replayedNumber, replayedNumber + maxEpochLag} {
+		proof := m.proveAccount(number)
+		proof.IsCurrent, proof.HasLaterPayments = true, false
+		m.applyEvent(device, proof)
+	}
+	require.Zero(t, device.machine.GetSkippedTime(), "the wallet assumes a restore")
+}

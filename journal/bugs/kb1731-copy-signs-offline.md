@@ -13,6 +13,7 @@ So a backup that overwrites the original is detected too. A copy treats each loc
 No rule about the content can fix those. The copy has the same bytes and gets the same answers as the original had at the time of the copy. The original had to sign, so the copy does.
 Random numbers would avoid most collisions, but both files could still sign the whole balance. A dishonest rider does exactly the same, so the operator cannot tell the two apart either.
 
-**Review.** A model found that this argument holds for rules about the content. Beside the seal, it named a voucher key or a counter that a backup cannot copy, as in a hardware key store. That fix is left, and was not built.
+**Review.** A model found that this argument holds for rules about the content. Beside the seal, it named a voucher key or a counter that a backup cannot copy, as in a hardware key store. It needs such hardware, so it cannot be a default, and was not built.
+A key alone would not do either: a backup that is restored on the same device finds the same key. Any state that the program stores without such hardware is in a disk image, so the argument covers it.
 
 **Tests.** `TestCopiedReserveFileSignsNoNewVoucher`. The other tests copy a file without its seal, so they still depend on the ledger. Expected to fail: `TestBackupThatSignsWithoutAConnectionDeniesNoRider`.

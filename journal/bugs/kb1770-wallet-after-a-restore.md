@@ -13,7 +13,10 @@ It then fills the gap below any pending payment ([KB1837](kb1837-many-lost-spend
 
 **An older backup.** The wallet waited until the chain had passed the last epoch that the file knew. A current checkpoint now limits those epochs to 32 after it. If the file has verified a checkpoint beyond that, it recovers at once.
 
-**Limit.** Otherwise it waits for those 32 epochs, about a minute. A gateway can overstate the epoch of an outcome, so a shorter wait would let it lower the bound of a healthy file.
-A client never asks for a checkpoint before one that it has verified, so a running program must restart. [KB2022](kb2022-repeat-after-a-restore.md) covers the records of the lost payments.
+**A running program.** Its client never asked for a checkpoint before one that it had verified. In both SDKs, it now accepts a recent one with a lower number and a later time. The time floor would not do, because it lags after a restore.
+A gateway that lags costs one more account proof. Tests: `TestRunningClientReadsAnAccountAfterARestore` and `restore.test.js`.
+
+**Limit.** A file without such a checkpoint waits for those 32 epochs, about a minute. A gateway can overstate the epoch of an outcome, so a shorter wait would let it lower the bound of a healthy file.
+[KB2022](kb2022-repeat-after-a-restore.md) covers the records of the lost payments.
 
 **Tests.** `TestFirstPurchaseAfterARestoreOfTheNetworkIsFinal`, and `TestWalletPaysAfterTheNetworkHasLostItsSpends` and `TestWalletPaysWithin32EpochsAfterARestoreFromAnOldBackup`, whose traces the TypeScript wallet replays. `TestWalletPaysAfterARestoreFromAnOldBackup` is expected to fail.

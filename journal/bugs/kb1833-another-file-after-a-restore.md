@@ -12,11 +12,13 @@ Repeating the request then needs a confirmation.
 **The model's invariants.** The first fix switched off two for every run with a restore: that the only file assumes no second one, and that it needs no confirmation. They now hold unless the file has lowered its bound to a number above 0.
 The two about the lower bound hold too: it falls once, to the number of a certified account, and is a lower bound from then on.
 
+**As many coins as were lost.** The account then shows no difference, but the ledger refuses the file's newest payment. Each account read now [asks for that](kb2022-repeat-after-a-restore.md#a-coin-that-another-file-has-spent-since). Test: `TestRequestOfAFileThatHasRespentAllLostCoinsNeedsAConfirmation`.
+
 ## What remains
 
 | Case | Why |
 |---|---|
-| Other files spend exactly as many coins as were lost | The account shows no difference, and no header shows a restore. The file would have to store a snapshot root and get a proof that it is an ancestor, which needs an accumulator in the header. Not built |
-| A gateway or a shop still holds the pending payment | The fix above leaves this case: once the gap is filled, the payment and its void are rivals, and either can win. Any later purchases fill that gap too |
+| Other files spend exactly as many coins as were lost, and no gateway proves the refusal of the newest payment that the file has in memory with a reference | The account shows no difference, and no header shows a restore. The file would have to store a snapshot root and get a proof that it is an ancestor, which needs an accumulator in the header. Not built |
+| A gateway or a shop still holds the pending payment | The fix above leaves this case: once the gap is filled, the payment and its void are rivals, and either can win. Any later purchases fill that gap too. No wallet can prevent it: a signed payment is valid until its expiry, and only one of its coin can exclude it |
 
 **Tests.** `TestFileAsksAfterARestoreHasLostItsSpends` and `TestPendingPaymentIsNotPaidAgainAfterARestore` (in the traces). `TestFileAsksAfterAnotherHasRespentAllItsLostCoins` and `TestHeldPaymentIsNotPaidAgainAfterARestore` are expected to fail.

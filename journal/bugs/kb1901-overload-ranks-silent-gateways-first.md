@@ -11,4 +11,4 @@ A gateway that rejects a batch's payments a second time moves to the last rank a
 
 **Attempt, not kept.** The same for gateways that have never delivered. Faulty ones then kept the first ranks with 429, and three tests of `failover` failed.
 
-**Tests.** `TestRejectionKeepsAProvenGatewayAheadOfSilentOnesAndKeepsTheHedgeDelay`, and `rejection.test.js`.
+**Tests.** `TestRejectionKeepsAProvenGatewayAheadOfSilentOnesAndKeepsTheHedgeDelay`, and `rejection.test.js`, which also has the second rejection of a batch.

@@ -13,11 +13,18 @@ So no gateway can cause a second payment. While a current account lacks the paym
 **Cost.** A repeat reads the account, at most once in 8 s for each open wallet. Without a connection, it waits up to 2 s and then answers from the record.
 A ranged payment that has survived in the epoch of a lost one must be verified again, which can need an archive.
 
+## A coin that another file has spent since
+
+**Invariant: a record is final only while no gateway proves its refusal.** Each account read also asks for the outcome of the newest paid record, which a restore loses first. Its verified refusal marks it as lost, and counts as a sign of another file.
+A file with such a sign asks for the outcome of each request that it repeats. Both SDKs do this.
+**Cost:** one more request beside each account read, which can then take 1.5 s longer beside a silent gateway, and one for each repeat of such a file.
+Tests: `TestRepeatReportsNoPaymentWhoseCoinAnotherFileHasRespent`, `TestRefutedSaleIsPaidOnce` (in the traces) and `wallet_searches.test.js`.
+
 ## What remains
 
 | Case | Why |
 |---|---|
-| Another file has spent the lost coin before this one reads the account | The account shows no difference. Marking the records before the first provably lost one would make surviving rows unknown wherever no archive is listed |
+| Another file has spent the lost coin, and no gateway proves the refusal: the validators have forgotten it, or the payment is ranged and still payable. Or the newest record has left the memory for the index, or follows an unnoticed restore | The account shows no difference, and a payment that has survived beyond the retention gets the same answers. Marking the records before the first provably lost one would make surviving rows unknown wherever no archive is listed |
 | No gateway answers, or those that answer claim the old account | A repeat without a connection must still succeed |
 
 **Tests.** `TestRepeatPaysOnceWhatARestoreHasLost` (in the traces), `TestRepeatedRequestIsPaidOnlyIfTheRestoredLedgerHasIt` and `TestReplayedAccountCausesNoSecondPayment`. `TestRecordIsLostAfterAnotherFileHasRespentItsCoin` is expected to fail.

@@ -9,9 +9,11 @@ The account's only wallet then asked for a confirmation of each request without 
 
 **Cost.** Up to 2 s for a proof after a restore from an old backup, or after a gateway has overstated the epoch of an outcome.
 
-**What remains.** No honest gateway answers within that time. The wallet then marks its last payments as lost. It signs no second payment for such a request without the verified refusal of the first, which both tests check.
+**Second fix. Invariant: a checkpoint below a verified one shows a restore only if its time is later.** The wallet file stores the latest certified time, which a replay does not exceed. So this needs no honest gateway.
+The model's restored chain had gone back in time with its epochs, and now continues it.
 
-**A fix that is left.** The file could store the certified time of its newest checkpoint, which the time of a restored chain exceeds and that of a replay does not. That needs a new version of the wallet file, and was not built.
-It covers only a file that has verified a recent checkpoint, because the epoch of an outcome has no certified time.
+**What remains.** The file has verified no checkpoint after the replayed ones, and no honest gateway answers within 2 s. The wallet then marks its last payments as lost. It signs no second payment for such a request without the verified refusal of the first.
+The epoch of an outcome has no certified time, and the device's clock is the wrong one. So a restored network gives this file the same answers, and the wallet must recover from that ([KB1770](kb1770-wallet-after-a-restore.md)).
+A proof after each purchase would close that, but a command would then wait about 6 s for each checkpoint, and could still end before it.
 
-**Tests.** `TestReplayedProofFakesNoRestore`. Expected to fail: `TestReplayedProofOfTheOnlyGatewayFakesNoRestore`.
+**Tests.** `TestReplayedProofFakesNoRestore` and `TestReplayedProofOfTheOnlyGatewayFakesNoRestore`. Expected to fail: `TestReplayAfterTheLastVerifiedCheckpointFakesNoRestore`.

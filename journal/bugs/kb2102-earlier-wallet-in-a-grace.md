@@ -15,6 +15,7 @@
 | A released wallet's lock waits for the grace | Its rider could not ride for up to 48 hours, and a top-up within an extended term needs no lock |
 | The next lock ends the grace of its reserve | Any rider could then take the old fares back |
 
-**Left to try.** A grace only for reserves whose lock has a reference, which released wallets omit. That needs a further register, which the validity of batches would read.
+**No rule pays all fares.** A released wallet cannot be changed, and signs for the whole balance B beside old fares of F. The ledger holds only B. So a rule can only refuse the old fares, refuse the new ones, or keep that `open` from succeeding, which needs no payment within an extended term.
+A grace only for reserves whose lock has a reference, which released wallets omit, chooses the first. That is [KB1614](kb1614-outage-across-deadline.md) again for each released wallet, also for one that opens nothing, and no top-up repairs it. It was not built.
 
 **Tests.** `TestLateCaptureDeniesNoHonestRider`, and KB2102 in `reserve_faults.test.js`. `TestWalletThatIgnoresTheGraceFundsItsNextTerm` is expected to fail.

@@ -56,7 +56,7 @@ or for an omitted payment, where one list sufficed. The searches above are the f
 |---|---|
 | A zero reference | A second purchase of the same amount |
 | After 31 days | A new request, because an exact record of random references grows without a bound |
-| A renewal that the shop builds itself, if the file does not search or no gateway proves the payment in time | A new sale. A search before every purchase would narrow this, at the cost of a round trip each. A shop that asks again with a new reference is paid twice under any rule |
+| A renewal that the shop builds itself, if the file does not search or no gateway proves the payment in time | A new sale. A search before every purchase was built, and failed as below. A shop that asks again with a new reference is paid twice under any rule |
 | Another chosen amount on a second device whose search precedes the first payment, or gets one empty list in a resubmission or without a sign of the first file, or whose honest gateways lag, cannot prove it, or list only other payments | A first payment. The amount is part of the request's ID, and a rule without it would let 0.01 settle a sale |
 | A coin of an own payment that is kept, or is confirmed as submitted | The shop submits it. No proof helps, because the other file can spend that coin after the signature. `KeepSigned` and the confirmation are the caller's statements |
 | A coin of an own payment whose outcome is forgotten | The shop has submitted it. A confirmation was built, and made the only file confirm every fare ([KB540](../wallet-state-machine.md#findings-of-the-second-check)). A listed archive forgets no outcome |
@@ -65,6 +65,13 @@ or for an omitted payment, where one list sufficed. The searches above are the f
 But `TestDailyFareOfTheOnlyFileNeedsNoConfirmation` and `TestFalseClaimOfForgottenRequiresNoLaterConfirmation` failed: the only file of a rider without an archive confirms every fare, and one gateway's claim causes that too.
 A rider who always confirms has no protection from a second file at all. No rule passes both pairs for equal amounts, because the wallet gets the same answers. It was not kept.
 A fix needs a digest of the account's spends in the ledger, which would show who has spent a coin after the outcome is forgotten.
+
+**Failed attempt for a renewal.** A build searched before every purchase with `last_epoch`. `TestUsedFilePaysNoRequestWithAnotherExpiry` passed, but `TestRangedPurchaseOfASecondPhoneMakesNoQuery` failed, which guards the fix of KB240: such a purchase must not depend on a query. It was not kept.
+
+**Signing a chosen amount without a connection** cannot do without the confirmation under today's rules. The file is the same whether or not another device has paid another amount, and the ledger applies its payment in both cases.
+
+**A fix that is left** for that and for all of the chosen amounts is a rule of the ledger. A payment would list, among its replaced requests, its own request with the amount 0, and apply only while that is unsettled. The second amount would then be refused, which vouches for no unpaid tip.
+Released tills can read such a payment. It changes R17 in the fast path, the batchers and the checkpoints, and takes one of the four replacements. An offline wallet would also have to know that the network has that rule. It was not built.
 
 For two amounts at once, each wallet could first pay 0.01 to itself with a request that is derived from the shop's, which the ledger settles once. That doubles the payments of every tip, and after a refused attempt
 the other device could not pay without a confirmation, which the test of [KB1502](kb1502-tip-after-an-attempt.md) forbids. It was not built.

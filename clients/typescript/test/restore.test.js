@@ -58,15 +58,14 @@ for (const isExtension of [false, true]) {
 
 test("KB1770: a running client reads an account after a restore, and no earlier checkpoint of one chain", async (context) => {
   const serveProof = proveAccounts([[payer.address, 1000n, 0n]]);
-  let served = { number: 900, timeMillis: Date.now() - 2000 };
+  let served = { number: 120, timeMillis: Date.now() - 2000 };
   const gateways = await startGateways(context, [(url) => {
     if (Number(url.searchParams.get("min_checkpoint")) > served.number) return [404, { code: "checkpoint_not_found" }];
-    const proof = serveProof(url);
-    return { ...proof, ...certifyHeader({ template: proof.header, ...served }) };
+    return { ...serveProof(url), ...certifyHeader({ template: serveProof(url).header, ...served }) };
   }]);
   const client = new Client({ network, gateways });
-  assert.equal((await client.getAccount(payer.address)).checkpoint.number, 900);
-  served = { number: 899, timeMillis: served.timeMillis - 2000 };
+  assert.equal((await client.getAccount(payer.address)).checkpoint.number, 120);
+  served = { number: 119, timeMillis: served.timeMillis - 2000 };
   await assert.rejects(client.getAccount(payer.address, 600));
   served = { number: 20, timeMillis: Date.now(), timeFloorMillis: Date.now() - 3_600_000 };
   assert.equal((await client.getAccount(payer.address)).checkpoint.number, 20);
