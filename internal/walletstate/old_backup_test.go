@@ -74,7 +74,7 @@ func TestReplayAfterTheLastVerifiedCheckpointFakesNoRestore(t *testing.T) {
 	for _, number := range []uint64{replayedNumber, replayedNumber + maxEpochLag} {
 		proof := m.proveAccount(number)
 		proof.IsCurrent, proof.HasLaterPayments = true, false
-		m.applyEvent(device, proof)
+		device.machine.Step(m.now, proof)
 	}
 	require.Zero(t, device.machine.GetSkippedTime(), "the wallet assumes a restore")
 }
