@@ -46,7 +46,8 @@ func (c *Client) observeSale(ctx context.Context, sale *payment.Payment) (isForg
 		return observation.countClaims(claimForgotten) > observation.countClaims(claimPending)
 	}
 	go func() { // A silent gateway must not use up the timeout of the refund.
-		for sleepFor(ctx, walletstate.QueryTimeout); ctx.Err() == nil && !isClaimedForgotten(); sleepFor(ctx, pollInterval) {
+		for sleepFor(ctx, walletstate.QueryTimeout); ctx.Err() == nil && !isClaimedForgotten(); {
+			sleepFor(ctx, pollInterval)
 		}
 		cancel()
 	}()
