@@ -35,6 +35,9 @@ type Clock struct {
 	permitted      originRange
 	// permittedSinceStep ignores the peers' clocks that were requested before steppedAt.
 	permittedSinceStep originRange
+	// supportedOrigin is the latest origin that over half of the sample can have reached, if hasSupport says that so many clocks are known.
+	supportedOrigin int64
+	hasSupport      bool
 	// wallOrigin is the origin of the wall clock at the last CompareWithPeers, and steppedAt is the last such call after a forward step.
 	wallOrigin int64
 	steppedAt  time.Time
@@ -74,7 +77,7 @@ func (c *Clock) RecordPeerClock(now time.Time, peer protocol.ValidatorIndex, req
 // ForgetPeerClocks must follow a suspend of the host, during which the monotonic clock has stopped.
 func (c *Clock) ForgetPeerClocks() {
 	clear(c.peerClocks)
-	c.permitted, c.permittedSinceStep = unboundedRange, unboundedRange
+	c.permitted, c.permittedSinceStep, c.hasSupport = unboundedRange, unboundedRange, false
 }
 
 // CompareWithPeers limits the clock to the times that no majority is entirely before or after. The majority is among
@@ -85,6 +88,23 @@ func (c *Clock) CompareWithPeers(now time.Time, peers []protocol.ValidatorIndex)
 	}
 	c.wallOrigin = c.computeWallOrigin(now)
 	c.permitted, c.permittedSinceStep = c.computeLimits(peers, time.Time{}), c.computeLimits(peers, c.steppedAt)
+	c.supportedOrigin, c.hasSupport = c.computeSupport(peers)
+}
+
+// computeSupport counts this validator as one of the majority, and an unknown clock as none.
+func (c *Clock) computeSupport(peers []protocol.ValidatorIndex) (origin int64, hasSupport bool) {
+	origins := []int64{unboundedRange.latest}
+	for _, peer := range peers {
+		if clock, isKnown := c.peerClocks[peer]; isKnown {
+			origins = append(origins, clock.latest)
+		}
+	}
+	majorityCount := (1+len(peers))/2 + 1
+	if len(origins) < majorityCount {
+		return 0, false
+	}
+	slices.Sort(origins)
+	return origins[len(origins)-majorityCount], true
 }
 
 func (c *Clock) hasNewStep(now time.Time) bool {
@@ -111,6 +131,12 @@ func (c *Clock) computeLimits(peers []protocol.ValidatorIndex, minRequestTime ti
 // ReadMillis returns the Unix time that is nearest to the wall clock within the limits of the last CompareWithPeers.
 func (c *Clock) ReadMillis(now time.Time) uint64 {
 	return c.computeReading(now, min(max(c.computeWallOrigin(now), c.permitted.earliest), c.permitted.latest))
+}
+
+// ReadSupportedMillis is ReadMillis, limited to what over half of all peers of the last CompareWithPeers support, this validator included.
+// So the wrong clocks of a minority support no lead, even if they are most of the known ones. isKnown is false with too few of those.
+func (c *Clock) ReadSupportedMillis(now time.Time) (unixMillis uint64, isKnown bool) {
+	return c.computeReading(now, min(c.computeOrigin(now, int64(c.ReadMillis(now))), c.supportedOrigin)), c.hasSupport
 }
 
 // ReadLatestMillis is ReadMillis, except that a forward step of the wall clock holds until later clocks of peers contradict it.

@@ -3,6 +3,7 @@ package networktime
 import (
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -121,5 +122,74 @@ func TestFloorOnlyRaisesTheSteadyClock(t *testing.T) {
 	for _, floorAge := range []time.Duration{time.Second, time.Minute} {
 		f.clock.RecordFloor(f.now, uint64(f.now.Add(-floorAge).UnixMilli()))
 		require.Equal(t, -time.Second, f.observeLead(0, time.Minute))
+	}
+}
+
+// restartClock starts the validator again after downtime, with the floor at which it has stopped.
+func (f *steadyFixture) restartClock(t *testing.T, downtime time.Duration) {
+	period, floorMillis := f.clock.EncodePeriod(f.now), f.clock.ReadMillis(f.now)
+	f.now = f.now.Add(downtime)
+	f.clock = NewSteadyClock(f.now, floorMillis, observationInterval)
+	require.NoError(t, f.clock.RestorePeriod(period))
+	require.Error(t, f.clock.RestorePeriod(period[:len(period)-1]))
+}
+
+func TestRestartsDoNotDelayTheConfirmationOfAnOutage(t *testing.T) {
+	f := newSteadyFixture()
+	for hours := 1; hours <= 25; hours++ {
+		require.Equal(t, -time.Duration(min(25-hours, 1))*time.Hour, f.observeLead(0, time.Hour), "after %d hours", hours)
+		f.restartClock(t, 0)
+	}
+}
+
+func TestRestoredPeriodDelaysNoConfirmationOfALaterOutage(t *testing.T) {
+	f := newSteadyFixture()
+	f.observeLead(0, 10*time.Hour)
+	f.restartClock(t, 5*time.Hour)
+	require.Equal(t, -5*time.Hour, f.observeLead(0, 15*time.Hour), "the first outage is confirmed")
+	require.Zero(t, f.observeLead(0, 14*time.Hour))
+}
+
+// The clocks are ahead for 23 hours at a time, and finally for longer. Each of those hours can end with an outage.
+func TestRestartsNeverPutTheSteadyClockAheadByMoreThanTheExcessOfAFault(t *testing.T) {
+	for seed := range uint64(20) {
+		f, random := newSteadyFixture(), rand.New(rand.NewPCG(seed, 0))
+		for range 4 {
+			require.LessOrEqual(t, f.observeLead(0, time.Duration(1+random.IntN(30))*time.Hour), time.Duration(0), "seed %d", seed)
+			for range 23 {
+				require.LessOrEqual(t, f.observeLead(time.Duration(random.IntN(1000))*time.Hour, time.Hour), time.Duration(0), "seed %d", seed)
+				if random.IntN(8) == 0 {
+					f.restartClock(t, time.Duration(random.IntN(100))*time.Minute)
+				}
+			}
+		}
+		for hours := range 30 {
+			excess := max(time.Duration(23+hours+1)*time.Hour-ConfirmationPeriod, 0)
+			require.LessOrEqual(t, f.observeLead(1000*time.Hour, time.Hour), excess+observationInterval, "seed %d", seed)
+			f.restartClock(t, 0)
+		}
+	}
+}
+
+func TestOnlyOverHalfOfTheSampleSupportsALead(t *testing.T) {
+	peers := []protocol.ValidatorIndex{1, 2, 3, 4, 5, 6, 7, 8, 9}
+	for _, test := range []struct {
+		knownCount, aheadCount int
+		isKnown                bool
+		expectedLead           time.Duration
+	}{{4, 4, false, 0}, {5, 4, true, 0}, {5, 5, true, time.Hour}} {
+		clock, now := NewClock(startTime.Add(time.Hour), &params.Parameters{SampleSize: 10, Alpha: 7}), startTime.Add(time.Hour)
+		for index, peer := range peers[:test.knownCount] {
+			reading := startTime
+			if index < test.aheadCount {
+				reading = now
+			}
+			clock.RecordPeerClock(now, peer, now, reading.UnixMilli())
+		}
+		clock.CompareWithPeers(now, peers)
+		unixMillis, isKnown := clock.ReadSupportedMillis(now)
+		if require.Equal(t, test.isKnown, isKnown, "%+v", test); isKnown {
+			require.Equal(t, test.expectedLead, computeLead(unixMillis, startTime), "%+v", test)
+		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/networktime"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/snow"
@@ -81,6 +82,8 @@ type Config struct {
 	IsContinuing     bool
 	// isConfirmedCandidate is recovery.Config.IsConfirmedCandidate.
 	isConfirmedCandidate bool
+	// steadyClock is nil, or that of the replica of the previous configuration.
+	steadyClock *networktime.SteadyClock
 	// getKeyring is SupervisorConfig.GetKeyring, or nil without a Supervisor.
 	getKeyring func(*membership.Configuration) protocol.Keyring
 	// listNonMembers is catchup.Env.ListNonMembers, or nil without a Supervisor.

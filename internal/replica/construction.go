@@ -48,7 +48,10 @@ func New(now time.Time, config Config) (*Replica, error) {
 	r.followGovernance()
 	r.checkpointParts = checkpoint.NewRequestQueue(config.Egress, r.members.CountBudgetedValidators())
 	r.networkClock = networktime.NewClock(now, &members.Parameters)
-	r.steadyClock = networktime.NewSteadyClock(now, r.header.GetTimeFloorMillis(1), maxMeasuredEpochDuration)
+	if r.steadyClock = config.steadyClock; r.steadyClock == nil {
+		r.steadyClock = networktime.NewSteadyClock(now, r.header.GetTimeFloorMillis(1), maxMeasuredEpochDuration)
+	}
+	r.steadyClock.RecordFloor(now, r.header.GetTimeFloorMillis(1))
 	var err error
 	if r.recovery, err = r.newRecovery(now, len(records) > 0, current.Validators[config.Self].PeerID != members.Validators[config.Self].PeerID); err != nil {
 		return nil, err
@@ -128,11 +131,14 @@ func (r *Replica) composePackages(now time.Time) {
 	r.fastPath = r.newFastPath(now, shared.Activity)
 }
 
-// restoreRecord rebuilds the report, view and lock of the closing epoch (R4), and the reservations.
+// restoreRecord rebuilds the report, view and lock of the closing epoch (R4), the reservations and the period of the steady clock.
 // Records of other epochs are obsolete, or belong to a stale disk, which never votes in those epochs.
 func (r *Replica) restoreRecord(record protocol.Record) error {
 	if wire.RecordFirstCheckpoint <= record.Kind && record.Kind <= wire.RecordLastCheckpoint && record.Epoch == r.header.Number+1 {
 		return r.coordinator.Restore(record)
+	}
+	if record.Kind == wire.RecordSteadyClock {
+		return r.steadyClock.RestorePeriod(record.Payload)
 	}
 	return r.recovery.RestoreRecord(record)
 }

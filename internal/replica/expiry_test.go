@@ -26,9 +26,15 @@ func (n *testNetwork) completeConfirmationPeriod() {
 
 // skipObservedTime gives each steady clock the observations of duration at its present network clock, and skips that time.
 func (n *testNetwork) skipObservedTime(duration time.Duration) {
+	n.waitUntil("the members' clocks at every validator", func() bool {
+		return !slices.ContainsFunc(n.replicas, func(machine *Replica) bool {
+			_, isKnown := machine.networkClock.ReadSupportedMillis(n.now)
+			return !isKnown
+		})
+	})
 	for end := n.now.Add(duration); n.now.Before(end); n.now = n.now.Add(maxMeasuredEpochDuration) {
 		for index, machine := range n.replicas {
-			machine.steadyClock.ObserveClock(n.getClock(index), machine.networkClock.ReadMillis(n.getClock(index)))
+			machine.observeNetworkClock(n.getClock(index))
 		}
 	}
 	n.runCheckpointCount(0, 3)

@@ -8,6 +8,7 @@ import (
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
 )
 
 // buildTimedReport returns the report of the closing epoch with its two clocks (R11).
@@ -22,9 +23,16 @@ func (r *Replica) buildTimedReport(now time.Time) checkpoint.Report {
 		}
 	}
 	report := r.BuildReport(networkTime)
-	r.steadyClock.ObserveClock(now, report.ClockMillis)
+	r.observeNetworkClock(now)
+	r.output.AppendRecord(r.header.Number+protocol.LiveEpochCount, wire.RecordSteadyClock, r.steadyClock.EncodePeriod(now))
 	report.SteadyClockMillis, report.CanLackVotes = r.steadyClock.ReadMillis(now), r.canLackVotes()
 	return report
+}
+
+func (r *Replica) observeNetworkClock(now time.Time) {
+	if clockMillis, isKnown := r.networkClock.ReadSupportedMillis(now); isKnown {
+		r.steadyClock.ObserveClock(now, clockMillis)
+	}
 }
 
 func (r *Replica) hasExpired(entry *lane.Payment, nowMillis uint64) bool {

@@ -151,6 +151,7 @@ func (s *Supervisor) startMember(scope *scope, isContinuing bool) error {
 		return err
 	}
 	s.member = &member{Machine: created, replica: created, scope: scope}
+	host.steadyClock = created.steadyClock
 	s.stopObserver()
 	if host.WrapReplica != nil {
 		s.member.Machine = host.WrapReplica(config, created)

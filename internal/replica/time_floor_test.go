@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/checkpoint"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/networktime"
 	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/protocol"
@@ -16,9 +15,6 @@ import (
 
 // All ten validators run, and six have right clocks. The lease acks of two of those do not reach the other four, which sign most reports of each proposal.
 func TestMinorityOfClocksWithoutSomeLeaseAcksMovesNoTimeFloor(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB34", "a new payment is past its deadline") {
-		return
-	}
 	n := startSettledNetwork(t, 10)
 	n.isLost = func(message delivery) bool {
 		return message.from >= 8 && message.to < 4 && isKind(wire.KindLeaseAck)(message) ||
@@ -32,9 +28,6 @@ func TestMinorityOfClocksWithoutSomeLeaseAcksMovesNoTimeFloor(t *testing.T) {
 
 // All clocks are right. After an outage, the validators restart one at a time every 23 hours.
 func TestTimeFloorRecoversFromAnOutageDespiteRestarts(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB425", "lag of the time floor") {
-		return
-	}
 	n := startSettledNetwork(t, 5)
 	n.restartWithOffsets(time.Hour, 5, 0, 0)
 	for range 3 {
@@ -46,6 +39,15 @@ func TestTimeFloorRecoversFromAnOutageDespiteRestarts(t *testing.T) {
 		}
 	}
 	require.Less(t, -n.getFloorLead(), time.Minute, "lag of the time floor")
+}
+
+// KB425: faulty seats can cause one change of the validators a day.
+func TestSteadyClockOutlastsAChangeOfTheValidators(t *testing.T) {
+	n := startSupervisedNetwork(t)
+	previous := n.hosts[0].GetReplica()
+	n.runUntil("a vote after the boundary", func() bool { return n.isVotingInNext(0) })
+	require.NotSame(t, previous, n.hosts[0].GetReplica())
+	require.Same(t, previous.steadyClock, n.hosts[0].GetReplica().steadyClock)
 }
 
 // A hypervisor stops the monotonic clocks of all validators for an hour, and sets their wall clocks before they continue.

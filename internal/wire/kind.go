@@ -99,6 +99,8 @@ const (
 	RecordScoped
 	// RecordChain names the checkpoint on which the following votes were made. Only package storage reads it.
 	RecordChain
+	// RecordSteadyClock holds what a steady clock has observed of its confirmation period (R11). It is no vote.
+	RecordSteadyClock
 )
 
 // IsScoped reports whether a RecordScoped wraps the records of kind k after configuration 0 (R20). None of them is a vote.

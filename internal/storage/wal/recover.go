@@ -112,7 +112,8 @@ func (l *Log) readRecords() ([]protocol.Record, error) {
 
 // IsVote is true for the records that are written only while their epoch is live.
 func IsVote(record protocol.Record) bool {
-	return !record.Kind.IsScoped() && record.Kind != wire.RecordScoped && record.Kind != wire.RecordStamp && record.Kind != wire.RecordChain
+	return !record.Kind.IsScoped() && record.Kind != wire.RecordScoped && record.Kind != wire.RecordStamp && record.Kind != wire.RecordChain &&
+		record.Kind != wire.RecordSteadyClock
 }
 
 // Resume makes the records that Open returned durable and continues after them.
