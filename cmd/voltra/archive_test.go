@@ -12,6 +12,7 @@ import (
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/devnet"
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/payment"
 )
 
@@ -120,6 +121,24 @@ func TestLateRepeatOfAPaidRequestIsADuplicate(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, repeatedBody, 0o600))
 	result := runVoltra(t, "payment", "submit", path, "--timeout", "5s", "--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[0])
 	require.Contains(t, result.stdout, "duplicate")
+}
+
+// KB492
+func TestArchiveProvesThatAnOldPurchaseIsUnpaid(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixture(t)
+	_, _, epoch := f.finalizePayment(1, 0, newTestPayment(0, 1, 350))
+	ranged := newTestPayment(0, 1, 350)
+	ranged.Kind, ranged.LastEpoch = payment.KindTransfer, epoch+1
+	unpaidBody, _ := f.signPayment(0, ranged)
+	f.waitUntilArchived(ranged.LastEpoch + ledger.SettledRetentionEpochs)
+	f.finalizePayment(1, 0, newTestPayment(1, 2, 100))
+	_, _, epoch = f.finalizePayment(1, 0, newTestPayment(2, 2, 100))
+	f.removeHistories(epoch, 0, 1, 2, 3, 4)
+	path := filepath.Join(t.TempDir(), "payment.json")
+	require.NoError(t, os.WriteFile(path, unpaidBody, 0o600))
+	result := runVoltra(t, "payment", "submit", path, "--timeout", "30s", "--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[0])
+	require.Equal(t, cli.ExitRefused, result.exitCode, "%+v", result)
 }
 
 func TestLateWaitFindsAnArchivedPaymentOfAPayableRequest(t *testing.T) {

@@ -84,7 +84,10 @@ func (s *Server) resolveOldCoin(ctx context.Context, submitted *lane.Payment, in
 func (s *Server) resolveOldRequest(ctx context.Context, submitted *lane.Payment, attestors []uint16, reply *gateway.Reply) {
 	first, epoch, isArchived := s.findArchivedSpend(ctx, submitted)
 	firstID := first.ComputeID(s.config.NetworkID)
-	if !isArchived || firstID == submitted.ID {
+	if !isArchived {
+		s.attestUnpaidRequest(ctx, submitted, attestors, reply)
+		return
+	} else if firstID == submitted.ID {
 		return
 	}
 	reply.IsForgotten = false // A repeated request can get the attestations.
@@ -120,14 +123,18 @@ type spendReader func(payment.Coin) (spend payment.Payment, epoch uint64, isKnow
 // attestBySpendProof shows the attestors what has spent the coin or paid the request of submitted, and replaces reply if they attest its outcome.
 func (s *Server) attestBySpendProof(ctx context.Context, submitted *lane.Payment, attestors []uint16, readSpend spendReader, reply *gateway.Reply) {
 	proof := s.buildSpendProof(ctx, submitted, len(attestors), readSpend)
-	if proof == nil {
-		return
+	if proof != nil {
+		s.observeWithProofs(ctx, gateway.Submission{Payment: submitted, Attestors: attestors, SpendProof: proof}, reply)
 	}
+}
+
+// observeWithProofs replaces reply if the attestors of observation attest an outcome.
+func (s *Server) observeWithProofs(ctx context.Context, observation gateway.Submission, reply *gateway.Reply) {
 	slot := httplimit.AcquireWaitingSlot(ctx, s.PaymentQuota.Waiting)
 	if slot == nil {
 		return
 	}
-	observation := gateway.Submission{Payment: submitted, Attestors: attestors, IsObservation: true, SpendProof: proof}
+	observation.IsObservation = true
 	queued, _ := s.queueSubmission(observation, slot, nil, spendProofTimeout) // Without capacity, the reply is pending.
 	if attested := s.awaitReply(ctx, queued); attested.Attestations != nil {
 		*reply = attested

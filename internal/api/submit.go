@@ -166,7 +166,8 @@ func readPayment(body io.Reader, input *submitInput) *problem {
 func (s *Server) buildSingleResponse(ctx context.Context, submitted *requestSubmission) payment.Response {
 	var rival *payment.Rival
 	reply := &submitted.reply
-	isUnattested := (reply.Outcome.Reason == payment.ReasonConflict || reply.Outcome.Status == payment.StatusDuplicate) && len(submitted.attestors) > 0 && reply.Attestations == nil
+	isUnattested := len(submitted.attestors) > 0 && reply.Attestations == nil && (reply.Outcome.Reason == payment.ReasonConflict ||
+		reply.Outcome.Status == payment.StatusDuplicate || reply.Outcome.Status == payment.StatusRefused && s.isPastSettledSet(submitted.entry))
 	if reply.IsForgotten || isUnattested {
 		rival = s.resolveOldCoin(ctx, submitted.entry, &submitted.submitInput, reply)
 	}

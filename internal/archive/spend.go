@@ -2,9 +2,11 @@ package archive
 
 import (
 	"cmp"
+	"slices"
 	"sort"
 
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/payment"
 )
 
@@ -61,6 +63,36 @@ func (a *Archive) readNextSequence(account uint32, number uint64) (uint64, error
 		return 0, err
 	}
 	return accounts[account%ledger.AccountsPerChunk].NextSequence, nil
+}
+
+// FindPayableCoins returns the sequence numbers, from first to before end, that the payer of ranged has spent while its request was payable.
+func (a *Archive) FindPayableCoins(ranged *payment.Payment) (first, end uint64, isKnown bool) {
+	bounds, err := runGuarded(a.lifetime, a, func() (bounds []uint64, err error) {
+		current := a.view.Load()
+		if current.keys == nil {
+			return nil, nil
+		}
+		account, exists := current.keys.FindIndex(&ranged.Payer)
+		for _, number := range []uint64{ledger.GetFirstPayableEpoch(ranged.GetRequestKey()) - 1, ranged.LastEpoch} {
+			isCovered := slices.ContainsFunc(current.getCoverage().Ranges, func(covered statement.Range) bool {
+				return covered.FirstCheckpoint <= number && number <= covered.LastCheckpoint
+			})
+			var nextSequence uint64
+			if !exists || !isCovered && number > 0 {
+				return nil, nil
+			} else if number > 0 {
+				if nextSequence, err = a.readNextSequence(account, number); err != nil {
+					return nil, err
+				}
+			}
+			bounds = append(bounds, nextSequence)
+		}
+		return bounds, nil
+	})
+	if a.reportReadError(err) || bounds == nil {
+		return 0, 0, false
+	}
+	return bounds[0], bounds[1], true
 }
 
 // FindRequestPayment returns the payment by which the payer of ranged has paid its request in a covered checkpoint, and that checkpoint.

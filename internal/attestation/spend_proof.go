@@ -113,7 +113,9 @@ func (v *SpendProofVerifier) HandleProof(now time.Time, from protocol.ValidatorI
 		return func(now time.Time) {
 			if err == nil { // R6
 				config.Watcher.RecordProvenSpend(finality.Finalized{Payment: &spender, Epoch: proof.Receipt.Epoch})
-				v.attestor.HandleRequest(now, from, EncodeRequest(&lane.Payment{Signed: payment.Signed{Payment: rival}}))
+				asked := new(lane.NewPayment(members.NetworkID, &payment.Signed{Payment: rival}))
+				config.Watcher.ProveUnpaid(asked, spender.Sequence)
+				v.attestor.HandleRequest(now, from, EncodeRequest(asked))
 			}
 		}
 	})

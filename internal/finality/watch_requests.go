@@ -89,6 +89,8 @@ func (w *Watcher) checkAppliedRequest(watch *Watch, applied *ledger.Header) {
 	switch state := w.getAppliedState(watch.Payment); {
 	case state == ledger.RequestCancelled && !watch.Payment.IsVoid():
 		w.resolveWatch(watch, deriveRequestOutcome(watch.Payment, ledger.Settlement{State: state, Epoch: applied.Number}))
+	case !applied.RetainsRequest(watch.Payment) && w.isProvenUnpaid(watch.Payment):
+		w.resolveWatch(watch, newExpiredOutcome(watch.Payment, watch.Payment.LastEpoch))
 	case state != ledger.RequestUnsettled || !applied.RetainsRequest(watch.Payment):
 		w.queueLookup(watch)
 	case applied.HasExpired(watch.Payment):

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/attestation"
+	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/payment"
@@ -18,6 +19,8 @@ func (g *Gateway) observePayment(now time.Time, submission *Submission) {
 	tracked := g.watchPayment(now, observed)
 	if submission.SpendProof != nil {
 		g.sendSpendProof(tracked, submission)
+	} else if len(submission.UnpaidProofs) > 0 {
+		g.sendUnpaidProofs(tracked, submission)
 	}
 	g.addRequest(now, tracked, submission)
 	// A late wait does not wait for a tick as well, except in a congestion.
@@ -81,4 +84,24 @@ func (g *Gateway) sendSpendProof(tracked *trackedPayment, submission *Submission
 		tracked.HandleOutcome(&tracked.watch, outcome)
 	}
 	g.config.Actions.Send(proof.Encode(&rival.Payment), submission.Attestors...)
+}
+
+// sendUnpaidProofs refuses an observed ranged payment if its UnpaidProofs suffice, and then hands them to its attestors.
+func (g *Gateway) sendUnpaidProofs(tracked *trackedPayment, submission *Submission) {
+	watcher, proofs := g.config.Watcher, submission.UnpaidProofs
+	for _, proof := range proofs {
+		spender := lane.NewPayment(g.config.Members.NetworkID, &payment.Signed{Payment: proof.Spender})
+		watcher.RecordProvenSpend(finality.Finalized{Payment: &spender, Epoch: proof.Receipt.Epoch})
+	}
+	outcome, isUnpaid := watcher.ProveUnpaid(submission.Payment, proofs[0].Spender.Sequence)
+	if !isUnpaid {
+		return
+	}
+	if tracked.outcome.Status == payment.StatusPending {
+		watcher.Cancel(&tracked.watch)
+		tracked.HandleOutcome(&tracked.watch, outcome)
+	}
+	for _, proof := range proofs {
+		g.config.Actions.Send(proof.Encode(&submission.Payment.Payment), submission.Attestors...)
+	}
 }

@@ -32,6 +32,8 @@ type Submission struct {
 	IsObservation bool
 	// SpendProof is nil, or for an observation shows what has spent the coin of Payment, or has paid its request if it is ranged.
 	SpendProof *attestation.SpendProof
+	// UnpaidProofs is empty, or for an observation of a ranged payment shows the spenders of consecutive coins around the epochs in which it was payable.
+	UnpaidProofs []*attestation.SpendProof
 	// IsFollowUp asks for the outcome of a payment that was submitted here before. It neither admits Payment nor prolongs its tracking.
 	IsFollowUp bool
 	// IsLowPriority marks a hedge or a late retry, which gets only admission.LowPriorityShare of the limit.

@@ -19,10 +19,13 @@ func (s completeHistoryStore) FindSettlement(key payment.RequestKey, lastNumber 
 }
 
 // requireRefusalOfOldPurchase submits an unpaid purchase once the settled set no longer covers its last epoch.
-func requireRefusalOfOldPurchase(t *testing.T, edits ...func(*Config)) {
+func requireRefusalOfOldPurchase(t *testing.T, hasPaid bool, edits ...func(*Config)) {
 	t.Parallel()
 	n := startTestNetwork(t, 5, 3, edits...)
 	purchase := n.signPurchase(10, func(fields *payment.Payment) { fields.LastEpoch = 5 })
+	if hasPaid {
+		n.expectFinal(n.signPurchase(11).Signed)
+	}
 	for n.replicas[0].header.RetainsRequest(purchase) {
 		n.runCheckpointCount(0, 1)
 	}
@@ -33,11 +36,15 @@ func requireRefusalOfOldPurchase(t *testing.T, edits ...func(*Config)) {
 }
 
 func TestOldUnpaidPurchaseIsRefusedWithACompleteHistory(t *testing.T) {
-	requireRefusalOfOldPurchase(t, func(config *Config) { config.Store = completeHistoryStore{config.Store.(*testDisk)} })
+	requireRefusalOfOldPurchase(t, true, func(config *Config) { config.Store = completeHistoryStore{config.Store.(*testDisk)} })
 }
 
 func TestOldUnpaidPurchaseIsRefusedWithAnIncompleteHistory(t *testing.T) {
 	if !knownbug.ExpectFailure(t, "KB492", "outcome of the old purchase") {
-		requireRefusalOfOldPurchase(t)
+		requireRefusalOfOldPurchase(t, true)
 	}
+}
+
+func TestOldPurchaseOfAPayerWithoutPaymentsIsRefusedWithAnIncompleteHistory(t *testing.T) {
+	requireRefusalOfOldPurchase(t, false)
 }

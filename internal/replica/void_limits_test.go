@@ -65,3 +65,15 @@ func TestCancellationDoesNotWaitForTheExpiry(t *testing.T) {
 		})
 	}
 }
+
+func TestVoidOfAnUnfundedRangedRivalRefusesNoFundedPayment(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB11", "Status:refused Reason:conflict") {
+		return
+	}
+	n := startTestNetwork(t, 5, 3)
+	unfunded, funded := n.signPurchase(testBalance+1), n.signTransfer(1, 0, 3, 5)
+	n.submitVoid(0, payment.NewUnpayableVoid(&unfunded.Signed))
+	n.runFor(time.Second)
+	n.submitPayment(1, funded)
+	n.expectOutcome(funded, payment.StatusFinal, 10*time.Second)
+}
