@@ -74,4 +74,4 @@ The earlier command still submits and verifies payments, but cannot decode the h
 ## Open
 
 - **KB491** is [narrowed](bugs/kb491-full-settled-set.md).
-- **KB492.** Once the set has dropped an epoch's records, only a complete history shows that a request is unpaid. `TestOldUnpaidPurchaseIsRefusedWithAnIncompleteHistory` is expected to fail.
+- **KB492** is [narrowed](bugs/kb492-old-unpaid-request.md).

@@ -6,7 +6,12 @@ No money moves in either case, and the shop gets a verified refusal.
 
 **A void of an unfunded rival refuses a funded payment (open),** because it spends their coin. For an exact rival whose void precedes the funded entry, no fix is possible. A validator that has not seen the funded payment cannot tell this run from one without it,
 in which it must vote. And the void must spend the coin: released wallets then sign the next sequence number, and released clients take the void's receipt as the refusal of every payment of that coin.
-That does not cover a ranged rival, whose void settles a request. A void of it that spends no coin is left to try.
+That does not cover a ranged rival, whose void settles a request (`TestVoidOfAnUnfundedRangedRivalRefusesNoFundedPayment`, expected to fail).
+
+For that rival, a prototype gave no vote to a void without a proof. Among five replicas in virtual time, the funded payment was then final, but after 15.65 s, and an unfunded purchase was refused after 205 s, at its last epoch, instead of 0.4 s.
+That breaks the promised 5 s for the most common refusal, so it was not kept. A void with a proof would still take the coin.
+A void that spends no coin was rejected by argument. Only the order of a payer's coins keeps a void and its target from both becoming final, so it must still occupy one until its checkpoint, and holds up the payer's next payment for that time.
+Released clients take its receipt as the refusal of each exact payment of that coin, which could now become final. And released verifiers reject a statement with two debits of one sequence number.
 
 One attempt was built: a validator opposes a void without a proof while it holds an entry of a payable rival. The table counts the funded payments that became final, of 20 each, with five replicas in virtual time and a tick of 50 ms.
 

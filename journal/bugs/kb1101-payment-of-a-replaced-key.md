@@ -7,6 +7,8 @@
 **Attempt, not kept.** Batches accepted the payee's void of a payment that the account's first key had signed. Among five replicas, the shop's cancellation then got its refusal in 10 of 10 trials.
 But each also refused a funded payment of the new key, with `conflict`. A thief with the old key can be such a payee, and so could block the account's exact payments for ever, against R26.
 
-**Left to try.** A void that records the payment's ID and spends no coin. No entry works that way yet.
+**A void that spends no coin** was rejected by argument, and not built. The snapshot would have to record the payment's ID until its expiry, which its signer chooses. The thief of the old key can sign any number of payments to itself and cancel each, at no cost and without any balance.
+So the state would have no bound, which is [KB740](kb740-deposit-passed-on.md) again. A limit for each account lets the thief use it up before the shop. A record that the shop pays for is bounded, but costs it a deposit and needs its key, for an answer that the expiry gives for nothing.
+A ranged payment already gets that answer within 256 epochs.
 
 **Test.** `TestPaymentOfAReplacedKeyGetsARefusal` is expected to fail.

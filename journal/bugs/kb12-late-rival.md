@@ -30,4 +30,4 @@ A validator that is no archive sends its proof only after `wait_ms`, so a timeou
 That half of the budget is now divided among the peers that use it, and all 600 are admitted (`TestFewLiarsDelayNoLargeSpendProof`). Against 400 liars an equal share is still only 5.
 Excluding senders of invalid proofs would not help, because liars can send valid ones. Expected failure: `TestFaultyFifthDelaysALargeSpendProofUnderAMinute`.
 
-For a ranged payment, an archive shows `final` and [`duplicate`](kb521-forgotten-duplicate.md), but no refusal. Expected failure without an archive: `TestRepeatOfAPayableRequestIsADuplicateBeyondTheRetention`.
+For a ranged payment, an archive shows `final` and [`duplicate`](kb521-forgotten-duplicate.md), and now mostly [the refusal](kb492-old-unpaid-request.md) once the settled set has dropped the request. Expected failure without an archive: `TestRepeatOfAPayableRequestIsADuplicateBeyondTheRetention`.

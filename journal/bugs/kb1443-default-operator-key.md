@@ -12,7 +12,16 @@ While the file is beside the voting key, the commands sign with it in place of t
 **Accounts are open.** Before its first recovery record, an account has one secret, and the thief has all that the owner has. Any rule by which the owner can name a recovery key, with or without a delay, lets the thief do so first.
 A veto by that secret lets the thief block the owner for ever instead, and meanwhile spend each credit. Only a second secret that is recorded before the leak differs, and that is `set-recovery-key`. It needs a funded account, so `key create` cannot run it.
 
-**Left to try for accounts,** from a review. A wallet can name a recovery key at its first funded use, for one minimum deposit. Or the address commits to that key, as A = P + H(P, R)G, which needs a new key file and a ledger rule. Neither was built.
+**Attempt for accounts, not kept.** The address committed to a recovery account R: the signing seed was the hash of R and a secret salt, and R could name itself the recovery account by a payment with that salt as its reference. That needs no new key file, signature scheme or message.
+Among five replicas, the owner then took the account back from a thief who had named the first recovery key, with its balance. But the salt makes the signing key public, several epochs before the replacement takes effect. In a second run, an observer of that payment spent the whole balance.
+So each recovery of a key that was only lost would offer the account to the gateway and to every validator, which is a worse loss.
+
+| Rejected by argument | Why |
+|---|---|
+| The address is P + H(P, R)G | It reveals no signing key, and would work for new keys. But its secret is a scalar without a seed, which WebCrypto cannot import, so the TypeScript SDK could not sign. No payment has room for P. Not built |
+| The wallet names a recovery key at its first funded use | It spends two deposits unasked, so a released program that pays its whole first deposit fails. The new key would lie beside the signing key, and leak with it. Before that use, the thief still comes first |
+
+No default helps an existing account, or a genesis seat before its first checkpoints.
 
 **Found in review** of the first version: an operation before the validator's first vote cancelled the change, which needed a counter of 0, and the manual's rule for backups omitted `seat.key`. Both are fixed.
 

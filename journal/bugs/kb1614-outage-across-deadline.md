@@ -16,6 +16,10 @@ It is an account, so the header keeps its format, and both SDKs read it with an 
 | A grace counted in epochs | Faulty seats can shorten those |
 | A field in the header, or in the governance state | Released SDKs could not read the header, and wallets do not read that state |
 
+**The promise that no round decides a payment after its expiry keeps an exception for these captures.** Let an outage last from before a voucher reaches the depot until after its deadline. The capture has no entry before that deadline, which is its `expires_at`, so it is either lost or decided after it.
+Leaving it to a checkpoint breaks the same promise for checkpoints. A separate, later `expires_at` in the capture would keep the words, but the rider's money would move at the same times, and the captures of released depots would be lost again.
+A longer deadline only moves the outage that matters. Locks, releases and transfers have no grace.
+
 **Cost.** Releases, and new files of an expired reserve, wait for the grace: 48 hours after clocks that were far ahead. An `open` after a deadline and an expired fare need one more read.
 A wallet of wire version 9 does not know the grace. If it opens its next term within one, it can count a late capture's money as available, or use that voucher's register again ([KB2102](kb2102-earlier-wallet-in-a-grace.md)).
 

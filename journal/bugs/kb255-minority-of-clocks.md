@@ -6,7 +6,19 @@ The network clock has since replaced the fix below; [clocks.md](../clocks.md) ha
 
 This was built in the Go SDK against a replayed checkpoint, and dropped. The floor lags for over a day after any outage, so no checkpoint was current: `TestReserveIsEndorsedAfterAnOutage` failed.
 With a lag of a minute, a wallet also no longer noticed a restore from a backup, and reported a lost payment as paid (`TestRepeatedRequestIsPaidOnlyIfTheRestoredLedgerHasIt`, which passes with that lag otherwise).
-Left to try: if only the time is recent, compare the checkpoint's number with the attested position of a probe, as the start of a sale does.
+
+## A client that probes the position
+
+This was built in the Go SDK too: if only the time of a checkpoint is recent, the client compares its number with the attested position of a probe, as the start of a sale does. It rejected the replay of a client's only gateway, which passed without it.
+On five validator processes with right clocks and a floor that lagged by an hour, `account balance` then sent 5 probes, and took 0.80 to 1.19 s instead of 0.06 to 0.07 s, in three runs each on busy cores.
+
+It was not kept, because of its load. The floor lags for over a day after every outage, and in every new network. No batch certificate can answer a probe, so each proven read would then cost a collection of attestations, and above 128 validators a read poll at each attestor.
+[Attestations for each checkout](../batch-certificates.md#problem) took 28% of the datagrams at 2,000 validators, and grew in a congestion. A read must fail without its probe, or the liar would withhold that. So an ordinary outage would risk a day of overload and failed reads, to cover a fault beyond the bound for clients without an honest gateway. That load was not measured.
+
+## Dates and admission
+
+Let most running clocks jump by D at a restart. The validators then have the inputs of a real outage of D, in which the others have missed it. There the checkpoint must get the new time at once, or expired payments could be charged, and its date is right.
+So no rule gives right dates, and declines exactly the expired payments, in both runs. Slow clocks mirror that: they equal a run without the outage.
 
 ## The first fix
 

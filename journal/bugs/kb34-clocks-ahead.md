@@ -2,6 +2,21 @@
 
 A time floor has since replaced the fix below; [clocks.md](../clocks.md) has that design. **Still open:** most clocks are ahead for over a day, with an effect as long as the excess (`TestClocksAheadForTheConfirmationPeriodRefuseNoPayment`).
 
+## A minority behind lost acks
+
+Four wrong clocks of ten moved the floor if the lease acks of two right ones did not reach them, because a tie corrects no network clock. A steady clock now follows a lead only as far as over half of its whole sample supports it.
+The cost is that the floor keeps the lag of an outage while half of a sample is slow, lying, or unheard since the start. `TestMinorityOfClocksWithoutSomeLeaseAcksMovesNoTimeFloor` was the expected failure.
+
+## What remains
+
+| Trigger | Why no rule closes it |
+|---|---|
+| Over half of the clocks are ahead by D for over a day | Let them jump at a restart of all validators. Their inputs are then those of a real outage of D, with a minority of clocks that has missed it. A rule that makes up that outage after any time T moves the floor in both runs, so T only sets how long a fault can last. A rule that never does was [built](#a-floor-that-gains-only-by-an-operators-command) |
+| The same, with liars in that majority | A liar can act exactly like a validator with such a clock |
+| Fast monotonic clocks | If wall and monotonic clocks run fast together, the run equals one with right clocks in a faster network |
+| Refusals after the correction | A lower floor would let a payment become final that is refused as expired (R6) |
+| An early release while the clocks are wrong | The validators have the inputs of a run in which the deadline has passed |
+
 ## Releases
 
 A floor that wrong clocks had left ahead also released a reserve before its deadline, after the correction. From wire version 10 on, a release needs the checkpoint time too (R25); an upgraded gateway declines it at once.
@@ -10,7 +25,7 @@ Clocks that are behind then delay a release. While the clocks are still ahead an
 ## A floor that gains only by an operator's command
 
 A prototype removed the gain after 24 hours, and had no command yet. Both expected failures then passed. `TestOutageDelaysARefusalAsExpiredButNoCancellation` failed: with all clocks right, the floor stayed behind by the whole outage of an hour.
-It was not kept. Within the fault bound, every outage would delay each release, each statement by date and each refusal as `expired` until most operators act, which is [KB425](../review-vetoes-clocks-restore.md#findings) for all networks.
+It was not kept. Within the fault bound, every outage would delay each release, each statement by date and each refusal as `expired` until most operators act, which is [KB425](kb425-floor-lags-after-restarts.md) for all networks.
 A setting that names an instant which has passed would suffice as that command, and is not built.
 
 ## The first fix
