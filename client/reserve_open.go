@@ -35,6 +35,8 @@ type reserveOpening struct {
 	checksUnusedNumbers bool
 	// hasOwnCheckpoint means that the reads follow the outcome of a payment of this call, so they are current whatever the device's clock is.
 	hasOwnCheckpoint bool
+	// certifiedSeconds is the time of the newest checkpoint if the file is a copy, or 0. The device's clock can be ahead.
+	certifiedSeconds uint64
 }
 
 // endedPayment is a deposit or a lock that cannot apply after checkpoint epoch. The zero value is none.
@@ -63,6 +65,13 @@ func (f ReserveFile) Open(ctx context.Context, wallet *Wallet, operator payment.
 		return ReserveStatus{}, err
 	}
 	o := &reserveOpening{file: f, wallet: wallet, client: c, amount: amount, deadline: uint64(deadline.Unix()), state: state, checksUnusedNumbers: state.Deadline > 0}
+	if state.isReadOnly {
+		header, err := c.fetchHeader(ctx, nil)
+		if err != nil {
+			return ReserveStatus{}, err
+		}
+		o.certifiedSeconds = header.TimeMillis / 1000
+	}
 	if err := o.dropLostHistory(ctx); err != nil {
 		return ReserveStatus{}, err
 	}
@@ -87,7 +96,7 @@ func (f ReserveFile) checkReserve(state *reserveState, network payment.NetworkID
 
 func (o *reserveOpening) editState(edit func(*reserveState)) error {
 	state, err := o.file.editOrCreateState(o.state, func(state *reserveState) error {
-		if state.isReadOnly {
+		if state.isReadOnly = state.readOnlyUntil > o.certifiedSeconds; state.isReadOnly {
 			return ErrReserveLocked
 		}
 		edit(state)

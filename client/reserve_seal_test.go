@@ -77,3 +77,27 @@ func TestMovedReserveFileSignsAfterAConfirmation(t *testing.T) {
 		require.Equal(t, "captured 300", f.captureFares("journal", []Fare{f.takeFare("moved", 300)}))
 	})
 }
+
+// KB2265. The device's clock is 2 hours ahead of the network, and so beyond the deadline.
+func TestFastClockErasesNoLockOfAMovedReserveFile(t *testing.T) {
+	if requireValue(statefile.ReadSeal(t.TempDir())) == "" {
+		t.Skip("the file system reports no birth time")
+	}
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.requireReserve("reserve", 2000, time.Hour)
+		original, moved, signedRequest := f.getFile("reserve"), f.getFile("moved"), newFareRequest(100)
+		_, _, err := original.SignVoucher(signedRequest)
+		require.NoError(t, err)
+		content := requireValue(os.ReadFile(original.Path))
+		require.NoError(t, os.WriteFile(moved.Path, content, 0o600))
+		time.Sleep(2 * time.Hour)
+		f.clockOffset = -2 * time.Hour
+
+		_, _, err = moved.SignVoucher(signedRequest)
+		require.NoError(t, err)
+		require.Equal(t, content, requireValue(os.ReadFile(moved.Path)))
+		_, err = f.openReserve("moved", 2000, time.Now().Add(time.Hour))
+		require.ErrorIs(t, err, ErrReserveLocked)
+		require.Equal(t, content, requireValue(os.ReadFile(moved.Path)))
+	})
+}

@@ -45,8 +45,9 @@ type reserveState struct {
 	// Vouchers holds all that have not expired by Checkpoint.
 	Vouchers  []voucherRecord  `json:"vouchers"`
 	Registers []registerRecord `json:"registers"`
-	// isReadOnly marks a copy before its stored deadline, or that of Lock. It is not written, so that ReserveFile.ConfirmMove still finds its lock.
-	isReadOnly bool
+	// isReadOnly marks a copy with a lock. It is not written, so that ReserveFile.ConfirmMove still finds that, until a checkpoint has passed readOnlyUntil.
+	isReadOnly    bool
+	readOnlyUntil uint64
 }
 
 type voucherRecord struct {
@@ -278,7 +279,10 @@ func (s *reserveState) stopSigning() {
 // applySeal stops the signing of a copy, because its original can have signed further vouchers.
 func (s *reserveState) applySeal(actual statefile.Seal) (isCopy bool) {
 	if isCopy = s.Seal != "" && s.Seal != actual; isCopy {
-		s.isReadOnly = int64(s.Deadline) > time.Now().Unix() || s.Lock != nil && int64(s.Lock.Deadline) > time.Now().Unix()
+		if s.readOnlyUntil = s.Deadline; s.Lock != nil {
+			s.readOnlyUntil = max(s.Deadline, s.Lock.Deadline)
+		}
+		s.isReadOnly = s.readOnlyUntil > 0
 		s.stopSigning()
 	}
 	return isCopy
