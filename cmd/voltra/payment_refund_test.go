@@ -41,6 +41,11 @@ func checkRefundWithKey(f *payerFixture) {
 	require.NoError(f, err)
 	require.NoError(f, os.WriteFile(rowPath, row, 0o600))
 	f.requireFailure(cli.ExitUsage, "select one with --payment", "payment", "refund", listPath, "--key", f.getPath("shop.key"), "--id", "4")
+	// KB2264. The refund cancels no payment that the shop's key has signed for a later submission.
+	keptPath := f.getPath("kept.json")
+	f.requireExit(cli.ExitSuccess, f.addNetworkFlags([]string{"payment", "sign", "--payee", f.shop, "--amount", "0.01", "--key", f.getPath("shop.key"), "-o", keptPath})...)
+	refund(cli.ExitRefused, "earlier_payment_pending", listPath, "--id", "4", "--amount", "1", "--payment", history.Payments[2].PaymentID.String(), "--keep-signed")
+	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "submit", keptPath)
 	refund(cli.ExitSuccess, `"final"`, listPath, "--id", "4", "--amount", "1", "--payment", history.Payments[2].PaymentID.String())
 	refund(cli.ExitRefused, client.CodeRefundExceedsSale, rowPath, "--id", "5", "--amount", "0.51")
 	f.requireShopBalance(50)

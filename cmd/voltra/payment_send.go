@@ -27,7 +27,6 @@ type payerFlags struct {
 func (f *payerFlags) addFlags(command *cobra.Command) {
 	f.walletFlags.addFlags(command)
 	f.sale.addFlags(command)
-	command.Flags().BoolVar(&f.keepSigned, "keep-signed", false, "do not cancel earlier payments from 'payment sign' that no shop has submitted yet")
 	f.addConfirmationFlag(command)
 	command.Flags().DurationVar(&f.lifetime, "expires-in", client.DefaultLifetime, "time until the payment expires, unless a request URI sets it")
 	command.Flags().StringVarP(&f.outputPath, "output", "o", "", "write the signed payment to this new file")

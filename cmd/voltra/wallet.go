@@ -33,7 +33,13 @@ type walletFlags struct {
 	requiresFile                            bool // a new file would report success for payments that it does not hold
 }
 
+// addFlags is for a command that signs payments, and so cancels the abandoned ones by default.
 func (f *walletFlags) addFlags(command *cobra.Command) {
+	f.addFileFlags(command)
+	command.Flags().BoolVar(&f.keepSigned, "keep-signed", false, "do not cancel earlier payments from 'payment sign' that no shop has submitted yet")
+}
+
+func (f *walletFlags) addFileFlags(command *cobra.Command) {
 	f.clientFlags.addFlags(command, client.DefaultTimeout)
 	command.Flags().StringVar(&f.keyPath, "key", "", "key file of the payer")
 	command.Flags().StringVar(&f.walletPath, "wallet", "", "file that records the signed payments (default: beside the key, one per network; for a replacement key, that of the earlier key there)")
@@ -122,7 +128,7 @@ func newWalletSubcommand(use, short string, checkArguments cobra.PositionalArgs,
 			return flags.runWallet(command, func(session clientSession, wallet *client.Wallet) error { return run(command, session, wallet) })
 		},
 	}
-	flags.addFlags(command)
+	flags.addFileFlags(command)
 	return command
 }
 
