@@ -24,6 +24,7 @@ import (
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/statesync"
 	"voltra.dev/voltra/internal/storage"
+	"voltra.dev/voltra/internal/storage/changefile"
 	"voltra.dev/voltra/internal/transport"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -95,6 +96,9 @@ func (n *node) runSessions(ctx context.Context) (err error) {
 // runSession returns nil when ctx ends or the store must be reopened.
 func (n *node) runSession(ctx context.Context, options storage.Options) (err error) {
 	n.health.recordLoading()
+	if err := changefile.SyncFiles(options.Directory); err != nil {
+		return err
+	}
 	store, recovery, err := storage.Open(options)
 	if err != nil {
 		return err

@@ -51,6 +51,14 @@ func WriteFile(parent, name string, content []byte) error {
 	return nil
 }
 
+// SyncFiles makes the files below parent durable, which an operator can just have copied there.
+func SyncFiles(parent string) error {
+	if err := disk.SyncFiles(vfs.Default, filepath.Join(parent, DirectoryName)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // SaveChange stores change below parent, followed by its SHA-256.
 func SaveChange(parent string, change *membership.Change) error {
 	encoded := change.Encode()

@@ -46,7 +46,7 @@ func CreateDirectory(fileSystem vfs.FS, directory string) error {
 }
 
 // PrepareDirectory creates directory if necessary, removes the temporary files of interrupted
-// WriteFile calls, and makes the entries that an earlier process left unsynced durable.
+// WriteFile calls, and makes durable what an earlier process, or a copy of the directory, has left unsynced.
 func PrepareDirectory(fileSystem vfs.FS, directory string) error {
 	if err := CreateDirectory(fileSystem, directory); err != nil {
 		return err
@@ -59,6 +59,27 @@ func PrepareDirectory(fileSystem vfs.FS, directory string) error {
 		if strings.HasSuffix(name, temporarySuffix) {
 			if err := fileSystem.Remove(fileSystem.PathJoin(directory, name)); err != nil {
 				return err
+			}
+		}
+	}
+	return SyncFiles(fileSystem, directory)
+}
+
+// SyncFiles makes directory and the content of its files durable. It leaves a file that cannot be opened to the file's reader.
+func SyncFiles(fileSystem vfs.FS, directory string) error {
+	names, err := fileSystem.List(directory)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		path := fileSystem.PathJoin(directory, name)
+		// The lock file is empty. Closing any handle of it would release the lock.
+		if info, err := fileSystem.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+			continue
+		}
+		if file, err := fileSystem.Open(path); err == nil {
+			if err := errors.Join(file.Sync(), file.Close()); err != nil {
+				return fmt.Errorf("sync %s: %w", path, err)
 			}
 		}
 	}

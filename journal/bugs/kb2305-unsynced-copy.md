@@ -1,0 +1,12 @@
+# KB2305: validators voted on a copy that nobody had synced
+
+**Found by** a model tester, on real processes. All validators moved their data directories with `mv`, were vouched for, finalized payments, and lost power within 30 s of the move.
+Most files were then empty, so all disks were stale. With a change of the validators, no copy of its file was left, and the network did not resume.
+
+**Cause.** A start synced only the directories and the files that it appends to.
+
+**Fix.** It syncs every file of the data directory before it reads it. An archive's files are not synced again, because no vote depends on them.
+
+**Cost.** One fsync for each file at a start.
+
+**Test.** `TestPowerLossAfterAStartOnAnUnsyncedCopyLosesNothing`. The change files are covered only by the tester's run.
