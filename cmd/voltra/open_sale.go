@@ -24,12 +24,17 @@ type openSale struct {
 	// isStored means that the file exists, and isCreated that this command has written it.
 	isStored, isCreated bool
 	// isWatched means that 'payment wait --follow' has reported the payment, and has added watchedSuffix to path.
-	isWatched bool
+	// isOld means that the file is older than maxUnmarkedSaleAge.
+	isWatched, isOld bool
 	// otherPaths are the open sales of other signatures of the same request. Only one of them moves money, so one payment ends all.
 	otherPaths []string
 }
 
-const watchedSuffix = ".watched"
+const (
+	watchedSuffix = ".watched"
+	// After maxUnmarkedSaleAge the customer has left, and another device can have reported or refunded the payment.
+	maxUnmarkedSaleAge = 5 * time.Minute
+)
 
 // locateOpenSale finds the file REQUEST_ID.PAYMENT_ID.sale. fields is nil if the command has only the ID.
 func (f *clientFlags) locateOpenSale(session clientSession, id payment.ID, fields *payment.Payment) *openSale {
@@ -47,6 +52,8 @@ func (f *clientFlags) locateOpenSale(session clientSession, id payment.ID, field
 		name, isWatched := strings.CutSuffix(entry.Name(), watchedSuffix)
 		if prefix, isOwn := strings.CutSuffix(name, suffix); isOwn {
 			requestID, open = prefix, &openSale{path: filepath.Join(directory, entry.Name()), isStored: true, isWatched: isWatched}
+			info, err := entry.Info()
+			open.isOld = err != nil || time.Since(info.ModTime()).Abs() > maxUnmarkedSaleAge
 		}
 	}
 	for _, entry := range entries {
@@ -79,7 +86,7 @@ func (o *openSale) resumeOrBegin(command *cobra.Command, session clientSession, 
 
 // reportOutcome is printOutcome. It then removes the file, unless the payment can still pay that sale.
 func (o *openSale) reportOutcome(command *cobra.Command, signed *payment.Signed, result client.Result, err error, start time.Time) error {
-	result.IsRepeat = result.IsRepeat || o.isWatched && err == nil
+	result.IsRepeat = result.IsRepeat || (o.isWatched || o.isOld) && err == nil
 	defer o.recordResult(command, result, err)
 	return printOutcome(command, signed, result, err, start)
 }

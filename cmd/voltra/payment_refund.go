@@ -94,6 +94,9 @@ func (f *refundFlags) runRefund(command *cobra.Command, sale string) (err error)
 			return cli.ExitError{Code: cli.ExitUsage, Err: err}
 		}
 		signed, result, err := pay()
+		if signed.Amount != 0 { // A refunded payment pays no resumed sale.
+			f.locateOpenSale(session, refund.Sale.ComputeID(session.network.GetID()), &refund.Sale.Payment).removeFile(command)
+		}
 		if signed.Amount == 0 { // No payment was signed.
 			return printOutcome(command, nil, result, f.adviseConfirmation(err), start)
 		}

@@ -18,6 +18,7 @@ import (
 
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/devnet"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -176,4 +177,43 @@ func TestPaidRequestEndsTheOpenSalesOfItsOtherSignatures(t *testing.T) {
 	f.dropsSubmissions.Store(false)
 	submitSignature(2, cli.ExitSuccess)
 	require.Contains(t, submitSignature(1, cli.ExitVerificationFailed).stderr, "before this sale began")
+}
+
+// refundLostSale refunds a sale whose submission had no outcome, on the device that has the network state at statePath.
+func (f *tillFixture) refundLostSale(statePath string) {
+	f.loseOutcome(0, "--new-sale")
+	require.Zero(f.t, runVoltra(f.t, "key", "create", f.getPath("shop.key"), "--test-wallet", "1").exitCode)
+	result := runVoltra(f.t, "payment", "refund", f.getPath("payment.json"), "--id", "1", "--key", f.getPath("shop.key"), "--timeout", "1m",
+		"--genesis", f.GetManifest().GenesisPath, "--gateway", f.gatewayURL, "--network-state", statePath)
+	require.Zero(f.t, result.exitCode, "%+v", result)
+}
+
+// KB2304
+func TestRefundEndsTheOpenSaleOfItsPayment(t *testing.T) {
+	t.Parallel()
+	f := startTillFixture(t, 0)
+	f.refundLostSale(f.getPath("network.state"))
+	require.Contains(t, f.requireTillExit(cli.ExitVerificationFailed, "submit", "--new-sale").stderr, "before this sale began")
+}
+
+// KB2304
+func TestSaleThatIsResumedLateHasTheMarkOfARepeat(t *testing.T) {
+	t.Parallel()
+	f := startTillFixture(t, 0)
+	f.loseOutcome(0, "--new-sale")
+	stored, err := filepath.Glob(f.getPath("*.sale"))
+	require.NoError(t, err)
+	require.NoError(t, os.Chtimes(stored[0], time.Time{}, time.Now().Add(-time.Hour)))
+	require.Contains(t, f.requireTillExit(cli.ExitSuccess, "submit", "--new-sale", "--json").stdout, `"repeat": true`)
+}
+
+func TestSaleThatAnotherDeviceHasRefundedIsNotPaid(t *testing.T) {
+	t.Setenv(runMainVariable, "")
+	if knownbug.ExpectFailure(t, "KB2304", "the refunded payment pays the sale") {
+		return
+	}
+	t.Setenv(runMainVariable, "1")
+	f := startTillFixture(t, 0)
+	f.refundLostSale(filepath.Join(t.TempDir(), "network.state"))
+	require.Contains(t, f.requireTillExit(cli.ExitSuccess, "submit", "--new-sale", "--json").stdout, `"repeat": true`, "the refunded payment pays the sale")
 }
