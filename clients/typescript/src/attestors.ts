@@ -42,20 +42,25 @@ export class Attestors {
     }
   }
 
-  /** Reports whether proof shows claim. After ATTESTATION_PERIOD_DAYS, it throws unless a gateway proves a recent checkpoint. */
+  /** Reports whether proof shows claim. After ATTESTATION_PERIOD_DAYS, that needs a gateway which proves a recent checkpoint. */
   async verifyClaim(claim: Claim, { text, order }: AttestationProof, start: SaleStart | undefined, signal: AbortSignal): Promise<boolean> {
     if (this.trustGateways) return true;
     const { network } = this.updater;
     if (!network.acceptsAttestations()) {
       network.checkExpiry();
       await this.verifyLatestHeader(signal).catch(() => {}); // The network has the result, also that of a concurrent call.
-      if (!network.acceptsAttestations()) throw new TrustExpiredError(`no checkpoint of the last ${ATTESTATION_PERIOD_DAYS} days by the clock of this device confirms the validators`);
+      if (!network.acceptsAttestations()) return false;
     }
     const { configuration, validators } = order;
     if (!this.#isCurrent(order)) return false;
     const proof = parseProof(text, validators.length);
     if (isBatchCertificate(proof)) return verifyBatchCertificate({ configuration, configurationHash: network.chain.latestHash, order: validators, clockMillis: Date.now() }, claim, proof);
     return configuration.verifyAttestations(validators, claim, selectAttestations(start, claim.epoch, decodeAttestations(proof)));
+  }
+
+  /** Throws if verifyClaim rejects every proof. Call it once no receipt can replace that. */
+  checkAttestationPeriod(): void {
+    if (!this.updater.network.acceptsAttestations()) throw new TrustExpiredError(`no checkpoint of the last ${ATTESTATION_PERIOD_DAYS} days by the clock of this device confirms the validators`);
   }
 
   /** On a slow link it asks for no batch certificate, because attestations are a quarter smaller. */

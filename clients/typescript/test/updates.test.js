@@ -78,7 +78,8 @@ test("attestations need a checkpoint of the last 7 days, and a changed network e
   context.mock.method(Date, "now", () => nowMillis);
   const network = new voltra.Network({ ...genesis, time_ms: 1 });
   const outdated = new voltra.Network(genesis);
-  const client = new voltra.Client({ network, gateways: await startGateways(context, [honestGateway]) });
+  const serveWithoutReceipts = (url) => (url.pathname.endsWith("/receipt") ? [404, { code: "not_found" }] : honestGateway(url));
+  const client = new voltra.Client({ network, gateways: await startGateways(context, [serveWithoutReceipts]) });
   await client.submitPayment(signed, sale);
   nowMillis++;
   await assert.rejects(client.submitPayment(signed, sale, { timeoutMillis: 1000 }), /confirms the validators/);

@@ -188,3 +188,17 @@ test("the forged receipts of a gateway are paced across waits", async (context) 
   await Promise.all(Array.from({ length: 30 }, () => assert.rejects(client.waitForPayments(sale, { timeoutMillis: 3000 }))));
   assert.ok(receiptCount < 100, `${receiptCount} receipts`);
 });
+
+test("KB2306: a receipt proves a payment to a device whose clock is 8 days ahead", async (context) => {
+  const signed = await payer.signPayment(network.id, { ...sale, sequence: 0n, expiresAt: 4e9 });
+  const id = await computePaymentId(network.id, signed);
+  const claim = { payer: payer.address, sequence: "0", amount: "350", expires_at: "2096-10-02T07:06:40Z", payment_id: id, status: "final", epoch: 7 };
+  const gateways = await startGateways(context, [({ pathname }) => {
+    if (pathname.endsWith("/receipt")) return buildReceipt(id, 0);
+    return pathname.includes("/sales/") ? { payments: [claim] } : { network_id: network.id, ...(pathname.endsWith("/payments") && claim) };
+  }]);
+  context.mock.method(network, "acceptsAttestations", () => false);
+  const client = new Client({ network, gateways });
+  assert.equal((await client.submitPayment(signed, sale)).status, "final");
+  assert.equal((await client.waitForPayments(sale))[0].paymentId, id);
+});

@@ -34,7 +34,7 @@ export class Attestors {
             network.checkExpiry();
             await this.verifyLatestHeader(signal).catch(() => { });
             if (!network.acceptsAttestations())
-                throw new TrustExpiredError(`no checkpoint of the last ${ATTESTATION_PERIOD_DAYS} days by the clock of this device confirms the validators`);
+                return false;
         }
         const { configuration, validators } = order;
         if (!this.#isCurrent(order))
@@ -43,6 +43,10 @@ export class Attestors {
         if (isBatchCertificate(proof))
             return verifyBatchCertificate({ configuration, configurationHash: network.chain.latestHash, order: validators, clockMillis: Date.now() }, claim, proof);
         return configuration.verifyAttestations(validators, claim, selectAttestations(start, claim.epoch, decodeAttestations(proof)));
+    }
+    checkAttestationPeriod() {
+        if (!this.updater.network.acceptsAttestations())
+            throw new TrustExpiredError(`no checkpoint of the last ${ATTESTATION_PERIOD_DAYS} days by the clock of this device confirms the validators`);
     }
     #formatProofQuery({ validators }) {
         const attestors = `&attestors=${encodeAttestors(validators.slice(0, chooseAttestorCounts(validators.length)[1]))}`;

@@ -21,6 +21,7 @@ async function fetchPosition({ network, attestors }, gateway, probe, signal) {
         requireThat(Number.isSafeInteger(epoch), "epoch is not an integer");
         if (await attestors.verifyClaim({ paymentId, status: "refused", epoch }, { text: `${body.attestations ?? ""}`, order }, undefined, signal))
             return epoch;
+        attestors.checkAttestationPeriod();
         requireThat(!body.attestations, "the attestations do not prove the position");
     }
 }

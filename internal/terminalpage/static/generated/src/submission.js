@@ -246,6 +246,8 @@ export class Submission {
             return { kind: "verified", value };
         }
         const proven = status === "duplicate" ? undefined : await this.#proveByReceipt(value, body.rival, signal).catch(() => undefined);
+        if (!proven)
+            attestors.checkAttestationPeriod();
         return proven ? { kind: "verified", value: proven } : { kind: "failed", detail: `the claim of status ${status} failed verification` };
     }
     async #proveByReceipt(claim, rival, signal) {

@@ -41,6 +41,7 @@ export class ClaimVerifier {
         if (await attestors.verifyClaim(claim, attestations, this.start, signal))
             return;
         const body = await updater.fetchCertified(claim.gateway, `/v1/payments/${claim.paymentId}/receipt`, signal).catch((cause) => {
+            attestors.checkAttestationPeriod();
             throw new Error("the claim of a final payment failed verification", { cause });
         });
         const receipt = body;
