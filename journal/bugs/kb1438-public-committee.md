@@ -20,6 +20,22 @@ Attestations are no remedy: the first 29 validators of a terminal's order can fo
 The voting has the same limit for a shorter time, because 99 members of a known sample make its validator decide (E1). So assumption 2 stays for as long as the protocol samples.
 A receipt is the proof with over f signers, and a shop can require it for a large payment.
 
-**Review.** A model has reviewed the argument, by reading. It holds for sampled proofs, and does not show that the bug has no fix: certificates with over f signers, at least as an option of a terminal, or threshold signatures would close it. Neither was built, so the bug is open as a trade-off.
+**Review.** A model has reviewed the argument, by reading. It holds for sampled proofs, and does not show that the bug has no fix: certificates with over f signers, at least as an option of a terminal, or threshold signatures would close it.
+
+**Attempt, not kept.** A prototype required f+2 signers, with committees of up to 576 and positions of two bytes. The expected failure passed. One run each of
+`voltra-lab simulate --validators 1000 --rate 300 --checkout --faulty mixed-basic --seconds 2 --warm-up 1s --timeout 4s --convergence-timeout 5s --seed 4` gave:
+
+| Signers | p50 / p99, ms | Datagrams/s of statements | Of answers | All |
+|---|---|---|---|---|
+| 122 of 192 | 577 / 641 | 133 | 15 | 2,871 |
+| 202 of 404 | 568 / 624 | 280 | 25 | 3,027 |
+
+So it works, and is cheap at that size and load. But it protects no terminal against the adversary of this bug. Every terminal must still accept attestations, which prove refusals and are its fallback, and a gateway can always choose those.
+29 keys that it knows for an hour then forge the same outcome. The prototype only makes that adversary choose its terminals.
+
+At 2,000 validators and 15,000 checkouts/s, statements and answers take 457 of 3,246 datagrams a second in a reduced run, whose machines' queues are 90% busy. 402 of 576 would add about 1,000 by calculation, to a network that has [congested](kb23-congested-large-network.md) before.
+A reduced run cannot measure that, because it has only 256 validators.
+
+**Left to try.** f+2 signers for attestations too, with the prototype's format from a wire version on, in both SDKs. It needs a run of 2,000 validators at full load.
 
 **Test.** `TestForgingABatchCertificateTakesOverAFifthOfTheKeys` is expected to fail.
