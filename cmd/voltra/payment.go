@@ -85,7 +85,7 @@ func newPaymentLookupCommand() *cobra.Command {
 			"Exit codes: 0 final, 4 pending, refused or not found, 5 verification failed. Only with --trust-gateway, 3 refused.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			id, err := payment.ParseID(arguments[0])
+			id, err := parsePaymentID(arguments[0])
 			if err != nil {
 				return cli.ExitError{Code: cli.ExitUsage, Err: err}
 			}

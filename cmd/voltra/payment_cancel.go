@@ -100,7 +100,7 @@ func newWalletCancelCommand() *cobra.Command {
 func cancelPayments(command *cobra.Command, session clientSession, wallet *client.Wallet) error {
 	var ids []payment.ID
 	for _, argument := range command.Flags().Args() {
-		id, err := payment.ParseID(argument)
+		id, err := parsePaymentID(argument)
 		if err != nil {
 			return cli.ExitError{Code: cli.ExitUsage, Err: err}
 		}

@@ -193,11 +193,14 @@ func (f *refundFlags) findSalePayment(session clientSession, request payment.Req
 	request.IsReusable = false
 	sale := client.ExpectRequest(request)
 	if f.paymentID != "" {
-		id, err := payment.ParseID(f.paymentID)
+		id, err := parsePaymentID(f.paymentID)
 		if err != nil {
 			return payment.Payment{}, cli.NewUsageError("--payment: %w", err)
 		}
 		fields, err := session.FindSalePayment(session.ctx, id, sale)
+		if errors.Is(err, client.ErrSaleMismatch) { // Only its amount can differ.
+			return fields, nil
+		}
 		return fields, addExitCode(err)
 	}
 	received, err := session.WaitForPayments(session.ctx, sale)

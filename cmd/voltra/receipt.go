@@ -35,6 +35,11 @@ func decodeReceiptFile(content []byte) (file receiptFile, err error) {
 	return file, err
 }
 
+// parsePaymentID also accepts the prefix that an ID has in a statement.
+func parsePaymentID(text string) (payment.ID, error) {
+	return payment.ParseID(strings.TrimPrefix(text, "0x"))
+}
+
 func newReceiptCommand() *cobra.Command {
 	command := &cobra.Command{Use: "receipt", Short: "Fetch and verify the lasting proof of a final payment"}
 	command.AddCommand(newReceiptFetchCommand(), newReceiptVerifyCommand())
@@ -59,8 +64,7 @@ func newReceiptFetchCommand() *cobra.Command {
 			if err := checkOutputPath(outputPath); err != nil {
 				return err
 			}
-			var id payment.ID
-			if id.UnmarshalText([]byte(strings.TrimPrefix(arguments[0], "0x"))) == nil { // A statement has the prefix.
+			if id, err := parsePaymentID(arguments[0]); err == nil {
 				return flags.runSession(command, func(session clientSession) error {
 					return addExitCode(fetchReceiptByID(command, session, id, expected, outputPath))
 				})

@@ -18,7 +18,9 @@ import (
 
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/devnet"
+	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/payment"
 )
 
@@ -216,4 +218,22 @@ func TestSaleThatAnotherDeviceHasRefundedIsNotPaid(t *testing.T) {
 	f := startTillFixture(t, 0)
 	f.refundLostSale(filepath.Join(t.TempDir(), "network.state"))
 	require.Contains(t, f.requireTillExit(cli.ExitSuccess, "submit", "--new-sale", "--json").stdout, `"repeat": true`, "the refunded payment pays the sale")
+}
+
+// KB2307. A statement has the prefix 0x, and an unmatched payment is the usual reason for a refund.
+func TestRefundSelectsAnUnmatchedPaymentByTheIDOfAStatement(t *testing.T) {
+	t.Parallel()
+	f := startTillFixture(t, 0)
+	_, id, _ := f.finalizePayment(1, 0, f.fields)
+	require.Zero(t, runVoltra(t, "key", "create", f.getPath("shop.key"), "--test-wallet", "1").exitCode)
+	request := payment.Request{Payee: f.fields.Payee, Amount: 2 * f.fields.Amount, Reference: f.fields.Reference}
+	for _, arguments := range [][]string{
+		{"lookup", "0x" + id.String()},
+		{"refund", request.FormatURI(), "--payment", "0x" + id.String(), "--id", "1", "--key", f.getPath("shop.key")},
+	} {
+		result := f.runTillCommand(append(arguments, "--timeout", "1m")...)
+		require.Zero(t, result.exitCode, "%+v", result)
+	}
+	time.Sleep(reads.MaxReadAge)
+	f.expectAccount(1, 0, genesis.TestWalletBalance, 1)
 }

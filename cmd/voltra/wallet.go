@@ -188,7 +188,7 @@ func printSettlements(command *cobra.Command, settlements []client.Settlement, s
 }
 
 func discardPayment(command *cobra.Command, session clientSession, wallet *client.Wallet) error {
-	id, err := payment.ParseID(command.Flags().Arg(0))
+	id, err := parsePaymentID(command.Flags().Arg(0))
 	if err != nil {
 		return cli.ExitError{Code: cli.ExitUsage, Err: err}
 	}

@@ -19,7 +19,7 @@ export class HistoryReplacedError extends Error {
 
 export interface FollowOptions {
   signal?: AbortSignal;
-  /** The stored closing.snapshotRoot of the checkpoint from which the follower resumes. Another root causes a HistoryReplacedError. */
+  /** The stored closing.snapshotRoot of the checkpoint from which the follower resumes. Another root, except one of zeros, causes a HistoryReplacedError. */
   snapshotRoot?: string;
   /** Gets the failure of each gateway, at most once a second, while none delivers and the follower keeps trying. */
   onFailure?: (error: AggregateError) => void;
@@ -63,7 +63,7 @@ export async function followHistory(
 ): Promise<void> {
   const failures = gateways.map((gateway) => new ArchiveFailure(gateway));
   const checkOpening = (snapshotRoot: string) => {
-    if (closingRoot === undefined || snapshotRoot === closingRoot) return;
+    if (closingRoot === undefined || closingRoot === "0".repeat(64) || snapshotRoot === closingRoot) return;
     throw new HistoryReplacedError("the network has replaced checkpoints that were already reported; compare the stored payments with a new statement before following again: " +
       `checkpoint ${afterNumber} has the snapshot root ${snapshotRoot}, expected ${closingRoot}`);
   };

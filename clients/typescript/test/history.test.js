@@ -32,6 +32,7 @@ test("a resumed follower reports a replaced history (KB1790)", async (context) =
   const resumeFrom = (snapshotRoot) => followResults(context, [ARCHIVE], () => createHistory(0, storedRoot, "c"), () => assert.fail("delivered"), { snapshotRoot }).finally(() => context.mock.reset());
   await assert.rejects(resumeFrom(otherRoot), HistoryReplacedError);
   await assert.rejects(resumeFrom(storedRoot), /delivered/);
+  await assert.rejects(resumeFrom("0".repeat(64)), /delivered/);
   await assert.rejects(resumeFrom("a"), RangeError);
 });
 

@@ -38,7 +38,7 @@ class ArchiveFailure {
 export async function followHistory(updater, gateways, access, afterNumber, onHistory, { signal, onFailure, snapshotRoot: closingRoot }) {
     const failures = gateways.map((gateway) => new ArchiveFailure(gateway));
     const checkOpening = (snapshotRoot) => {
-        if (closingRoot === undefined || snapshotRoot === closingRoot)
+        if (closingRoot === undefined || closingRoot === "0".repeat(64) || snapshotRoot === closingRoot)
             return;
         throw new HistoryReplacedError("the network has replaced checkpoints that were already reported; compare the stored payments with a new statement before following again: " +
             `checkpoint ${afterNumber} has the snapshot root ${snapshotRoot}, expected ${closingRoot}`);
