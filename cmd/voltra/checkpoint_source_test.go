@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,6 +14,7 @@ import (
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/devnet"
+	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/storage/changefile"
 )
 
@@ -70,4 +73,46 @@ func TestMembersCatchUpFromTheJoinURLOfAValidatorThatLeftTwoChangesAgo(t *testin
 	require.NoError(t, f.StartValidators(source))
 	waitUntilCheckpoint(t, f.urls[source], 50)
 	f.expectCatchUpFromJoinURL(source, 0, 1, 2, 3, 4)
+}
+
+// KB1403. The candidate's disk is replaced by one that has only an image from before its admission, as early in its catch-up.
+func TestMemberCatchesUpFromACandidateWhoseDiskEndsBeforeItsAdmission(t *testing.T) {
+	t.Parallel()
+	const candidate, imageInterval = 1, 2
+	f := newMembershipFixture(startNetworkFixture(t, devnet.Options{ValidatorCount: 1, WalletCount: 2, Genesis: genesis.Options{ImageInterval: imageInterval}}))
+	var image []byte
+	var imagePath string
+	waitUntil(t, "the member has an image", func() bool {
+		files := os.DirFS(f.GetManifest().Validators[0].DataDirectory)
+		paths, err := fs.Glob(files, "images/*.image")
+		if len(paths) > 0 {
+			imagePath = paths[0]
+			image, err = fs.ReadFile(files, imagePath)
+		}
+		return len(paths) > 0 && err == nil
+	})
+	operatorKey, operatorAddress := f.createKey("operator.key")
+	f.applyOperation(f.keyPaths[0], "set-operator-key", operatorAddress)
+	created := f.createNewcomer("", "--operator-key", operatorAddress, "--seat", "0")
+	f.applyOperation(operatorKey, "rotate-key", created.requestPath)
+	configuration, err := config.Load(created.configPath)
+	require.NoError(t, err)
+	directory, kept := configuration.Storage.DataDirectory, map[string][]byte{}
+	for _, name := range []string{"admission.json", "peers.json"} {
+		waitUntil(t, "the candidate has stored "+name, func() bool {
+			kept[name], err = os.ReadFile(filepath.Join(directory, changefile.DirectoryName, name))
+			return err == nil
+		})
+	}
+	f.KillValidators(0)
+	require.NoError(t, created.Signal(os.Kill))
+	created.WaitForExit(t.Context())
+
+	require.NoError(t, errors.Join(os.RemoveAll(directory), os.MkdirAll(filepath.Join(directory, "images"), 0o700), os.WriteFile(filepath.Join(directory, imagePath), image, 0o600)))
+	for name, content := range kept {
+		require.NoError(t, changefile.WriteFile(directory, name, content))
+	}
+	f.startNewcomer(created)
+	waitUntilCheckpoint(t, f.urls[candidate], imageInterval)
+	f.expectCatchUpFromJoinURL(candidate, 0)
 }

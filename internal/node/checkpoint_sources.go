@@ -12,7 +12,6 @@ import (
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/receipt"
-	"voltra.dev/voltra/internal/storage"
 )
 
 // checkpointSource is the validator of a join URL, with keys that a quorum has certified. The only surviving disk can be that of a
@@ -21,23 +20,6 @@ type checkpointSource struct {
 	membership.Validator
 	// lastNumber is the last checkpoint that it has proven to exist.
 	lastNumber uint64
-}
-
-// ProvePeer implements api.Governance.
-func (n *node) ProvePeer() (proof *api.PeerProof) {
-	n.readStore(func(store *storage.Store) {
-		if n.storeKeys == nil {
-			return
-		}
-		header, certificate, isKnown := store.GetCertifiedHeader(n.storeKeys.GetHeader().Number - 1)
-		if !isKnown {
-			return
-		}
-		if state, isFound := n.storeKeys.FindEncodedGovernance(header.GovernanceRoot); isFound {
-			proof = &api.PeerProof{PeerID: n.Self, Header: header.Encode(), Certificate: certificate, State: state}
-		}
-	})
-	return proof
 }
 
 // verifySource takes only the peer ID from proof on trust. The keys of that ID come from the certified state, or else from a configuration.

@@ -19,6 +19,7 @@ import (
 	"os"
 	"os/signal"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -92,6 +93,8 @@ type node struct {
 	vouch           pendingVouch
 	syncingDisk     syncingDisk
 	approvals       approvalResponder
+	// admission is nil unless this validator has started as a candidate.
+	admission atomic.Pointer[admissionProof]
 	// unindexedNumber is the newest checkpoint that startSaleRestore has yet to index, or nil before its first call.
 	unindexedNumber *uint64
 
@@ -158,6 +161,7 @@ func runWithIdentity(ctx context.Context, options Options, guard *fencing.Guard)
 	n.startView(ctx, n.Membership.GetLatest())
 	go n.followPeers(ctx, fail)
 	go n.followJoinURLs(ctx)
+	go n.keepAdmissionProof(ctx)
 	go n.repairChangeFiles(ctx)
 	stopServers, err := n.startServers(fail)
 	if err != nil {

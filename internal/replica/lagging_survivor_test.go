@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/recovery"
+	"voltra.dev/voltra/internal/wire"
 )
 
 // KB1760: the procedure waits only for the stale validators.
@@ -26,4 +27,20 @@ func TestVouchResumesANetworkWhoseSurvivorLags(t *testing.T) {
 
 	n.restartHostWithConfig(2, func(config *Config) { config.IsStale, config.IsVouched, config.HasLostVotes = false, true, true })
 	n.runUntilCheckpoint(highestNumber + recovery.BindingEpochCount)
+}
+
+// KB1760: the first checkpoint that the survivor lacks has its own report, which proves no rollback.
+func TestLaggingSurvivorDoesNotBecomeStale(t *testing.T) {
+	const laggingID = 4
+	n := newSupervisedNetwork(t, 5)
+	n.runUntilCheckpoint(3)
+	n.hosts[3].Supervisor = nil // The quorum needs the survivor's reports.
+	n.isLost = func(next delivery) bool {
+		return next.to == laggingID && getInnerKind(next.payload) == wire.KindReservationAck
+	}
+	n.runUntil("a checkpoint without a reservation", func() bool { return n.hosts[laggingID].GetStatus().LacksReservation })
+	n.eraseHost(2)
+	n.eraseHost(3)
+	n.runHostsFor(3 * recovery.StalledNetworkTimeout)
+	require.False(t, n.hosts[laggingID].GetStatus().IsStale)
 }

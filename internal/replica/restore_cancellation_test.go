@@ -35,3 +35,16 @@ func TestRestoreKeepsACancellationWithoutACheckpoint(t *testing.T) {
 		requireRefusalAfterRestore(t, 0)
 	}
 }
+
+// The restored validators cannot tell this payment from a cancelled one.
+func TestLostPaymentIsFinalAgainWhenItIsRepeatedAfterARestore(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	spend := n.signTransfer(1, 0, 0, 10)
+	n.submitPayment(0, spend)
+	n.expectOutcome(spend, payment.StatusFinal, time.Second)
+	n.vouchWithLostVotes(listRange(0, len(n.replicas)))
+	n.runCheckpointCount(0, recovery.BindingEpochCount)
+	n.submitPayment(0, spend)
+	n.runCheckpointCount(0, 3)
+	require.True(t, hasSpent(n.replicas[0], spend.Payer), "the repeated payment is not applied")
+}
