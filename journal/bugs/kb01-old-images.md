@@ -27,3 +27,18 @@ A copy from a clean stop needs none, which keeps the usual procedure. `TestCopyO
 `TestRecoveryKeepsTheFinalPaymentOfASurvivorThatStartsLate` shows it.
 
 **Slow archives: not changed.** Without a vouch, a start waits 10 s for its archive. A longer wait would let a hung archive disk keep an intact validator from voting.
+
+**The other triggers** have pairs of runs too. In each, the running validators have the same disks and messages, and must resume in run A.
+
+| Trigger | Run A | Run B |
+|---|---|---|
+| A reset register | The register was lost, and the disk is the newest | The disk is an image |
+| An undetected restore of files | A crash or a power loss has left those files and attributes | A restore has left them |
+| A vouch for a copy from a clean stop | That stop was the last, and the original is gone | The original has run again |
+| `--skip-offline` | The silent validator is lost | It holds the later state |
+| An archive that fails or opens late | Its disk is broken or hangs | It holds later checkpoints |
+
+**Failed attempt.** `vouch --disk-is-current` also required the original's checksum for a copy from a clean stop. That refuses run B of the third row, but also the documented command of the last release, and every copy whose original is gone.
+`TestCopyOfAStoppedValidatorNeedsNoChecksumButMatchesAGivenOne` failed, and the change was discarded. The checksum remains optional there.
+
+**Left to try,** for the report only: a state sync could compare the disk's accounts with the image, as [an archive does](kb1440-uncompared-statements.md). It now frees those accounts first.

@@ -10,7 +10,10 @@ An erased member knows neither a candidate nor a validator that left two changes
 
 **Cost.** A stalled validator sends up to 24 more progress requests a second, and one request to each join URL in 10 s. The ledger keeps the governance state of one more checkpoint.
 
-**Open.** A candidate that has not caught up beyond its admission holds no certified state with its keys. Nor can a disk prove its state if it ends at an image whose checkpoint changed that.
+**Second fix.** A candidate that had not caught up beyond its admission held no certified state with its keys. It now stores one from a join URL, and serves that until its own ledger is later.
+A disk that ended at an image whose checkpoint had changed the governance state lacked the previous state. It now proves the image's own state, by the image's second certificate.
+
+**Open.** If all other disks are lost before the candidate has stored that proof, nothing certifies its keys. A join URL has it one checkpoint after the admission, unless it runs an earlier release.
 Keys without a proof were rejected: a join URL could then download every payment, or take the peer ID of a later member.
 
-**Tests.** `TestSingleValidatorReplacesItsKey`, `TestMembersCatchUpFromARetiredValidator`, `TestImageComesFromARetiredValidator`, `TestMembersCatchUpFromTheOnlyDiskOfACandidate`, `TestSourceNeedsACertifiedState`, and `cmd/voltra/checkpoint_source_test.go`. `TestCandidateWhoseDiskEndsBeforeItsAdmissionIsASource` is expected to fail.
+**Tests.** `TestSingleValidatorReplacesItsKey`, `TestMembersCatchUpFromARetiredValidator`, `TestImageComesFromARetiredValidator`, `TestMembersCatchUpFromTheOnlyDiskOfACandidate`, `TestSourceNeedsACertifiedState`, `TestCandidateProvesItsKeysByTheStoredProofOfItsAdmission`, `TestDiskThatEndsAtAnImageWithANewGovernanceStateIsASource`, and `cmd/voltra/checkpoint_source_test.go`. `TestCandidateWhoseDiskEndsBeforeItsAdmissionIsASource` is expected to fail.

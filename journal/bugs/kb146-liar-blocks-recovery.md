@@ -16,6 +16,10 @@ In one run S lies. In another, S has finalized a payment with B, V and W and is 
 Requiring evidence does not help, because a liar that is a batcher can name a batch that nobody else has. So the network waits and names the validator, and the operators decide.
 
 **Review.** A model has reviewed the argument, by reading. It does not cover a network in which n - quorum + f + 1 validators have kept their votes.
-The failed attempt covered that, and only standbys without a fencing register broke it. It was not repeated for approvers with a register.
+The failed attempt covered that, and only standbys without a fencing register broke it.
 
-**Test.** `TestVouchedQuorumResumesDespiteLiar` is expected to fail.
+**Second failed attempt.** Only validators with a fencing register set that flag. In virtual time, 5 and 10 validators then formed a checkpoint 10.2 s after the vouch, and none in 60 s without it.
+But no peer can verify a register. When the approvers lacked a lock although they had one, as after standbys with a second register, they certified checkpoints without the final payment of a paused survivor, at both sizes. The present rule keeps that payment.
+That takes over a fifth of faulty validators, which is the case that approvals exist for. So the change exchanged a wait that an operator can end for a loss, and was discarded.
+
+**Tests.** `TestRecoveryKeepsThePaymentOfAPausedSurvivorThatApproversWithRegistersLack` fails with the second attempt. `TestVouchedQuorumResumesDespiteLiar` is expected to fail.

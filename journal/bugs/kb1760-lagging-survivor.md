@@ -10,6 +10,9 @@
 
 **Failed attempt.** A voter applied a checkpoint without a reservation once it had got no certificate for 10 s. The survivor then caught up before the vouch.
 But it opened epochs that had neither a certificate nor a reservation, so a later image of its disk could pass the stale test without those votes. `TestLaggingVotersWithEndedReservationsCompleteAQuorum` failed, and the change was discarded.
-A voter that stores such a checkpoint and withholds its votes in those epochs was not built.
 
-**Tests.** `TestVouchResumesANetworkWhoseSurvivorLags`, `TestVoterWithoutAReservationSaysThatARecoveryNeedNotWait`. `TestLaggingSurvivorCatchesUpBeforeAVouch` is expected to fail.
+**Second failed attempt.** Such a voter became a follower with a confirmed disk, until it had a reservation again. It caught up before the vouch, and voted in no unreserved epoch.
+But a follower compares each checkpoint with the disk of its start, so it took its own report for a rollback, and marked an intact survivor as stale.
+A repair must renew that and the other state of a start, such as the record of a lag. That was not built, because the wait delays no recovery.
+
+**Tests.** `TestLaggingSurvivorDoesNotBecomeStale` fails with the second attempt. `TestVouchResumesANetworkWhoseSurvivorLags`, `TestVoterWithoutAReservationSaysThatARecoveryNeedNotWait`. `TestLaggingSurvivorCatchesUpBeforeAVouch` is expected to fail.

@@ -6,7 +6,7 @@
 
 **No rule prevents it.** The four images and the three lagging validators have the disks and messages of a quorum that stopped together at the time of the images, which must resume.
 Likewise, an image of a running validator has the bytes of a crashed one. Discounting every reply after a crash stopped networks of intact disks ([KB30](kb30-unsigned-claims.md)).
-It takes more than f images and liars together.
+It takes more than f images and liars together. A liar can send exactly what such an image sends, so the argument covers any mixture of the two.
 
 **What changed.** An image is now also marked by its own signature in any later checkpoint that it fetches, so it stops answering as soon as one survivor is reachable, whatever reservations were lost.
 

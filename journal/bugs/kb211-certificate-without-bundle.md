@@ -11,4 +11,7 @@ Unlike in other recoveries, they have proof that such a checkpoint exists. So th
 
 A simultaneous restart with the earlier vouches was tried, and is not enough. A survivor has reserved epochs above the lost certificate, which the others do not ack until they reach them. So a whole quorum needs the vouch.
 
-**Tests.** `TestVouchDuringStopOfAllDiscardsCertificateWithoutBundle`. `TestRecoveryResumesAfterLossOfAllBundleHolders` is expected to fail.
+**Failed attempt.** A validator dropped a certificate after 20 s in which it got no checkpoint, if all others answered with its own checkpoint. In virtual time, five validators then resumed 20.3 s after the documented vouch.
+But they did so too while one signer's disk survived beside its empty directory, and replaced the certified checkpoints of that disk. The present rule resumes with all of them when it returns. The change was discarded.
+
+**Tests.** `TestRecoveryKeepsTheCertifiedCheckpointsOfADiskThatReturnsLate` fails with that attempt. `TestVouchDuringStopOfAllDiscardsCertificateWithoutBundle`. `TestRecoveryResumesAfterLossOfAllBundleHolders` is expected to fail.
