@@ -64,11 +64,13 @@ var (
 type Options struct {
 	// Membership defaults to that of the genesis. The archive keeps a copy of its changes.
 	Membership *membership.History
-	// SaveChange, if not nil, makes a change durable that Open adds to Membership from that copy.
+	// SaveChange, if not nil, makes a change durable that is added to Membership from that copy.
 	SaveChange func(*membership.Change) error
-	Directory  string
-	Genesis    *genesis.Genesis
-	Accounts   *ledger.GenesisAccounts
+	// DefersChanges leaves that import to ImportChanges and RestoreDirectory instead of Open. The copy can be of a discarded history.
+	DefersChanges bool
+	Directory     string
+	Genesis       *genesis.Genesis
+	Accounts      *ledger.GenesisAccounts
 	// Logger and FS can be nil.
 	Logger *slog.Logger
 	FS     vfs.FS
@@ -178,7 +180,7 @@ func (a *Archive) openDirectory() error {
 		err = a.writeIdentity()
 	}
 	if err == nil {
-		err = a.importChanges(opened.getNewestSpan().last)
+		err = a.openChanges(opened.getNewestSpan().last)
 	}
 	if err == nil {
 		err = a.openIndex()

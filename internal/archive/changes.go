@@ -22,12 +22,27 @@ func (a *Archive) checkChanges(current *view) error {
 	return changefile.CheckHistory(a.membership, a.options.Directory, header.Number, header.ConfigurationRoot)
 }
 
-// importChanges extends the membership by the verified changes up to checkpoint lastNumber, the archive's newest. It deletes the later ones:
-// a validator that has a change votes only after its boundary (R20), which a network that is restored from this archive must form again.
-func (a *Archive) importChanges(lastNumber uint64) error {
+// openChanges deletes the changes after checkpoint lastNumber, the archive's newest: a validator that has a change
+// votes only after its boundary (R20), which a network that is restored from this archive must form again.
+func (a *Archive) openChanges(lastNumber uint64) error {
 	if err := changefile.RemoveLaterChanges(a.options.Directory, a.options.Genesis.NetworkID, lastNumber); err != nil {
 		return fmt.Errorf("remove the changes after checkpoint %d: %w", lastNumber, err)
 	}
+	if !a.options.DefersChanges {
+		a.importChanges()
+	}
+	return nil
+}
+
+// ImportChanges extends the membership by the verified changes of the archive, and reports whether that has opened.
+func (a *Archive) ImportChanges() (isOpen bool) {
+	if isOpen = a.isOpen.Load(); isOpen {
+		a.importChanges()
+	}
+	return isOpen
+}
+
+func (a *Archive) importChanges() {
 	saveChange := a.options.SaveChange
 	if saveChange == nil {
 		saveChange = func(*membership.Change) error { return nil }
@@ -35,5 +50,4 @@ func (a *Archive) importChanges(lastNumber uint64) error {
 	if err := changefile.ImportHistory(a.membership, a.options.Directory, saveChange); err != nil {
 		a.options.Logger.Error("the archive's changes of the membership are unusable", "error", err)
 	}
-	return nil
 }

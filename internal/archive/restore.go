@@ -16,6 +16,7 @@ var ErrUnproven = errors.New("an earlier release has archived it without its bat
 // replay base if the directory is older, and appends the later bundles. It stores only what a quorum has certified (R12).
 // It must not run concurrently with Follow or Repair. After an interruption, another call continues.
 func (a *Archive) RestoreDirectory(ctx context.Context, options storage.Options) error {
+	a.importChanges()
 	newest := a.view.Load().getNewestSpan()
 	if err := errors.Join(a.checkChanges(a.view.Load()), a.checkProven(newest)); err != nil {
 		return err

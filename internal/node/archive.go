@@ -32,6 +32,7 @@ func (n *node) openArchive(accounts *ledger.GenesisAccounts) (closeArchive func(
 	}
 	var opened *archive.Archive
 	options := archive.Options{Directory: directory, Genesis: n.Genesis, Membership: n.Membership, SaveChange: newChangeSaver(n.options.Config), Accounts: accounts, Logger: n.logger}
+	options.DefersChanges = true // A change of a discarded history would stop this validator and its peers (R20).
 	options.OnOpen = func() {
 		token, err := loadOperatorToken(filepath.Join(directory, statement.TokenFileName))
 		if err != nil {

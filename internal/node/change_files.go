@@ -26,7 +26,7 @@ func (n *node) repairChangeFiles(ctx context.Context) {
 	}
 }
 
-// waitForChanges returns once the history has the configuration of header, or ctx ends. The supervisor fetches a missing change from the peers.
+// waitForChanges returns once the history has the configuration of header, or ctx ends. The supervisor fetches a missing change from the peers, and the archive can have it too.
 func (n *node) waitForChanges(ctx context.Context, header *ledger.Header) {
 	const pollInterval = 100 * time.Millisecond
 	checkHistory := func() error {
@@ -35,7 +35,8 @@ func (n *node) waitForChanges(ctx context.Context, header *ledger.Header) {
 	if err := checkHistory(); err != nil {
 		n.logger.Warn("the validator votes only after a peer or its archive has supplied a change", "error", err)
 	}
-	for checkHistory() != nil && ctx.Err() == nil {
+	for hasImported := n.archive == nil; checkHistory() != nil && ctx.Err() == nil; {
+		hasImported = hasImported || n.archive.ImportChanges()
 		time.Sleep(pollInterval)
 	}
 }

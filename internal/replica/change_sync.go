@@ -33,11 +33,17 @@ type changeSync struct {
 	earlyMessages         map[membership.PeerID][][]byte
 	// requests is nil before the first one.
 	requests *egress.Queue[uint64]
+	// contradictingPeers have sent a successor of configuration comparedNumber that the ledger contradicts.
+	contradictingPeers map[membership.PeerID]bool
+	comparedNumber     uint64
 }
 
 // handleOtherScope reports whether message is of this series, and is to be processed.
 func (s *Supervisor) handleOtherScope(from membership.PeerID, number uint64, message []byte) (isAccepted bool) {
 	ownNumber := s.scope.members.Number
+	if s.hasConflict() {
+		return false
+	}
 	if number < ownNumber {
 		s.output.Send(wire.NewMessage(wire.KindChangeNotice, ownNumber), from)
 		return number >= s.scope.series.Number && (GetMessageKind(message) != wire.KindCertificateRequest || s.canVerifyHighest(number))
@@ -79,7 +85,7 @@ func (s *Supervisor) recordClaimant(peerID membership.PeerID) {
 	if len(state.claimants) == 0 {
 		state.claimedAt = s.now
 	}
-	if !state.isClaimant[peerID] {
+	if !state.isClaimant[peerID] && !state.contradictingPeers[peerID] {
 		state.claimants, state.isClaimant[peerID] = append(state.claimants, peerID), true
 	}
 }
@@ -87,6 +93,7 @@ func (s *Supervisor) recordClaimant(peerID membership.PeerID) {
 func (s *Supervisor) handleChangeMessage(from membership.PeerID, message []byte) {
 	kind, reader, state := wire.Kind(message[0]), wire.NewReader(message[1:]), &s.changes
 	switch number, ownNumber := reader.ReadUvarint(), s.scope.members.Number; {
+	case s.hasConflict(): // Its changes can be of another history.
 	case kind == wire.KindChangeNotice && number > ownNumber:
 		s.recordClaimant(from)
 	case kind == wire.KindChange && number == ownNumber+1 && state.isAwaited[from]:
@@ -128,6 +135,9 @@ func (s *Supervisor) holdsHandoverCertificate() bool {
 
 func (s *Supervisor) tickChanges() {
 	state := &s.changes
+	if s.compareStoredChange(); s.hasConflict() {
+		return
+	}
 	if state.requests != nil {
 		s.serveChange()
 	}
@@ -146,13 +156,17 @@ func (s *Supervisor) requestChange(peerID membership.PeerID) {
 	s.output.Send(wire.NewMessage(wire.KindChangeRequest, s.config.Membership.GetLatest().Number+1), peerID)
 }
 
-// verifyChange appends a valid change to the history, and asks its sender for the next one.
+// verifyChange appends a valid change to the history unless the ledger contradicts it, and asks its sender for the next one.
 func (s *Supervisor) verifyChange(from membership.PeerID, encoded []byte) {
 	config, previous := s.config, s.scope.members
+	appliedNumber, isLedgerInPrevious := config.Ledger.GetHeader().Number, config.Ledger.GetGovernance().Current.Number == previous.Number
 	s.output.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
 		change, err := membership.DecodeChange(previous.NetworkID, encoded)
 		if err != nil || receipt.VerifyChange(previous, config.GetKeyring(previous), change) != nil {
 			return nil
+		}
+		if isLedgerInPrevious && isBoundaryPassed(appliedNumber, change) {
+			return func(time.Time) { s.recordContradiction(from, change) }
 		}
 		err = config.Membership.AppendChange(change, config.SaveChange)
 		return func(now time.Time) {

@@ -23,6 +23,8 @@ type Conflict struct {
 	Payments      []ReversedPayment `json:"reversed_payments"`
 	// ForgedBatch is the encoding of such a batch, and Checkpoint then its epoch. The other fields are empty, except for any Certificate.
 	ForgedBatch []byte `json:"forged_batch,omitempty"`
+	// Configuration is the number of a change whose boundary, Checkpoint, this validator has passed without it. The roots and Payments are then empty.
+	Configuration uint64 `json:"configuration,omitempty"`
 }
 
 // ReversedPayment is a final payment that the checkpoint of a Conflict lacks or contradicts.
@@ -41,6 +43,10 @@ type ReversedPayment struct {
 func (c *Conflict) Error() string {
 	if c.ForgedBatch != nil {
 		return fmt.Sprintf("other validators vote for a batch of epoch %d in which a payment has an invalid signature", c.Checkpoint)
+	}
+	if c.Configuration != 0 {
+		return fmt.Sprintf("the chain has forked: certified checkpoint %d begins configuration %d, and this validator has passed it without that change; "+
+			"any membership/%[2]d.change and later one is of the other history", c.Checkpoint, c.Configuration)
 	}
 	if len(c.Payments) == 0 {
 		return fmt.Sprintf("the chain has forked: certified checkpoint %d follows root %s, and this validator has root %s", c.Checkpoint, c.CertifiedRoot, c.OwnRoot)

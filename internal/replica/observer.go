@@ -201,9 +201,12 @@ func (s *Supervisor) applyObservedBundle() {
 }
 
 func (s *Supervisor) describeObserver() Status {
-	state, self := s.config.Ledger.GetGovernance(), s.config.Self
+	state, self, isStale := s.config.Ledger.GetGovernance(), s.config.Self, s.config.IsStale
+	if s.member != nil { // config has the mark of that Replica's start.
+		isStale = s.member.replica.recovery.GetPhase().IsStale()
+	}
 	status := Status{
-		State: StateFollowing, IsObserver: true, IsStale: s.config.IsStale, HasLostVotes: s.config.HasLostVotes, Conflict: s.config.Conflict,
+		State: StateFollowing, IsObserver: true, IsStale: isStale, HasLostVotes: s.config.HasLostVotes, Conflict: s.config.Conflict,
 		Checkpoint: s.config.Ledger.GetHeader().Number, HighestCertificate: s.observer.downloader.GetHighestNumber(), Egress: s.config.Egress.GetStatus(),
 	}
 	switch number, candidateWait := s.scope.members.Number, s.describeCandidateWait(); {

@@ -55,10 +55,11 @@ func TestForkedValidatorStopsAnsweringWhenItGetsTheChange(t *testing.T) {
 	n.startAmongLeakedKeys()
 	forked := &n.hosts[1]
 	n.runUntil("a fork beyond the boundary", func() bool { return forked.GetStatus().Checkpoint > n.boundary && forked.GetStatus().IsReady })
-	n.isLost = func(next delivery) bool { return getInnerKind(next.payload) == wire.KindChange } // The leaked keys ignore it.
+	n.permitsConflicts = true
 	require.NoError(t, forked.history.AppendChange(n.hosts[0].history.GetChange(1), func(*membership.Change) error { return nil }))
-	n.runHostsFor(forked.GetStatus().ContactDuration + testTiming.Tick) // Its confirmations end, as at any boundary.
+	n.runHostsFor(testTiming.Tick)
 	require.False(t, forked.GetStatus().IsReady)
+	require.NotNil(t, forked.GetStatus().Conflict)
 	n.runHostsFor(2 * recovery.StalledNetworkTimeout)
 	require.False(t, forked.GetStatus().IsReady)
 }

@@ -39,6 +39,8 @@ type supervisedNetwork struct {
 	boundary uint64
 	// usesEd25519 gives later starts keyrings that tell the keys of one index apart.
 	usesEd25519 bool
+	// permitsConflicts is set by a test that forks the chain.
+	permitsConflicts bool
 }
 
 func newSupervisedNetwork(t *testing.T, validatorCount int) *supervisedNetwork {
@@ -111,6 +113,9 @@ func (n *supervisedNetwork) startHost(index int, edits ...func(*Config)) {
 func (n *supervisedNetwork) drainHost(index int) {
 	host := &n.hosts[index]
 	output := host.TakeOutput()
+	if n.permitsConflicts && host.hasConflict() {
+		output.Veto = nil
+	}
 	require.NoError(n.t, errors.Join(output.Fatal, output.Veto))
 	host.disk.records, n.replies = append(host.disk.records, output.Records...), append(n.replies, output.Replies...)
 	host.disk.syncedCount = len(host.disk.records)
