@@ -131,6 +131,9 @@ func (s *Supervisor) followHandovers(now time.Time) {
 // canRunReplica reports whether this key has a seat in the ledger's configuration, which no known handover has taken.
 func (s *Supervisor) canRunReplica() bool {
 	config, current := &s.config, s.config.Ledger.GetGovernance().Current
+	if config.Membership.GetConfiguration(config.Ledger.GetHeader().Number+1).Number > current.Number { // compareStoredChange reports the fork.
+		return false
+	}
 	index := current.FindIndex(config.Self)
 	return index >= 0 && config.Versions.Contains(current.ProtocolVersion) && !isRetired(&config.Config, protocol.ValidatorIndex(index)) &&
 		config.Membership.GetChange(config.Membership.GetSeriesEnd(current.Number)).Configuration.FindIndex(config.Self) == index

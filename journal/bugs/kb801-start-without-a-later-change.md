@@ -8,7 +8,7 @@
 
 **Cost.** A start takes up to 2 s longer if a join URL does not answer.
 
-**Second fix.** A URL that had not answered within those 2 s was never asked again. It now is, at intervals of up to 30 s, until it answers. A validator on the other history then stops answering, unless that history has the same changes.
+**Second fix.** A URL that had not answered within those 2 s was never asked again. It now is, at intervals of up to 30 s, until it answers. A validator on the other history then stops with the evidence, unless that history has the same changes.
 
 **What remains.** A validator without a join URL that answers within those 2 s has the inputs of a network that never changed. Let the leaked keys send what their validators would have sent without the change, and let the messages of all later members be delayed. The honest members then have the disks and messages of a quorum that restarts while the others are down, which must resume.
 That holds for a stopped, an erased and a restored disk, and for any longer timeout. Waiting for a join URL without one would let that one host halt the network.

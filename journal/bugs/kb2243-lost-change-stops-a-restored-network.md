@@ -1,0 +1,20 @@
+# KB2243: one validator with a lost change stopped a restored network
+
+**Partly fixed. Found** by a model tester on seven validator processes, in 4 of 4 runs. A network was restored from a backup before a change of the validators, and ran past its boundary.
+An offline validator then returned with its archive or its data directory. All seven stored the lost change and stopped for good, without evidence.
+
+**Cause.** A change needed only its certificate, and a validator with a change votes no more in the earlier configuration (R20). It then waited for a boundary that it had passed, so no checkpoint was ever compared. An archive supplied its changes before any comparison of its history.
+
+**Fix.** A validator stores no change from a peer if its ledger has passed that boundary without it. If f+1 peers send one, it stops with the evidence, because it can be among [leaked keys](kb801-start-without-a-later-change.md).
+It also does so if a join URL has supplied such a change. A validator with a conflict passes no change on. An archive supplies its changes only for a restore, or if the ledger needs them.
+The status of a validator that waits for a boundary also had the stale mark of its start, and now has the present one.
+
+In the tester's two cases, the six other validators then stayed healthy, and a new payment was final (one run each).
+
+**Cost.** An erased validator no longer learns of changes from its archive before it has asked the peers for 10 s. One that has passed a boundary among leaked keys stops at the word of f+1 later members, instead of one.
+
+**What remains.** A validator that returns with the lost change in its data directory reports only `stalled`. It accepts no message of the earlier configuration, whose keys can have leaked, so it gets no evidence. It answers no terminal.
+If the restored network is still before that boundary, it cannot tell the change from one that it has missed ([KB1411](kb1411-archive-behind-a-change.md)).
+
+**Tests.** `TestOneValidatorWithALostChangeStopsNoOther`, `TestChangeThatOverAFifthShowIsAConflictAndIsNotStored`, `TestStoredChangeOfAnotherHistoryIsAConflictAndIsNotPassedOn`, `TestArchiveSuppliesItsChangesOnlyWhenTheLedgerNeedsThem`, `TestObserverStatusOmitsAStaleMarkThatHasBeenCleared`.
+`TestValidatorWithALostChangeReportsTheFork` is expected to fail.
