@@ -129,6 +129,16 @@ func (v *Voter) ResetTimeout(now time.Time) {
 	}
 }
 
+// ShortenTimeout removes the growth of the timeout beyond about limit, and ends the timer view after limit at the latest.
+func (v *Voter) ShortenTimeout(now time.Time, limit time.Duration) {
+	for v.baseView+1 < v.timerView && v.GetTimeout(v.timerView-1) >= limit {
+		v.baseView++
+	}
+	if deadline := now.Add(limit); v.deadline.After(deadline) {
+		v.deadline = deadline
+	}
+}
+
 // Tick raises the timer view by one if at most earlyBy of its timeout remains.
 func (v *Voter) Tick(now time.Time, earlyBy time.Duration) {
 	if !v.deadline.IsZero() && v.deadline.Sub(now) <= earlyBy {

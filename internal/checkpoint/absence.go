@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"voltra.dev/voltra/internal/protocol"
 )
 
 // skipAbsentLeader starts with view 1 in an outage, if the last proposal has a report of its leader and none of the leader of view 0.
@@ -48,6 +50,8 @@ type absenceState struct {
 	startedAt, returnedAt time.Time
 	// resetCount is the number of times that HandleValidatorReturn has reset the timeout.
 	resetCount int
+	// shorteningCounts holds, by validator, the number of times that HandleReturnNotice has shortened the timeout.
+	shorteningCounts map[protocol.ValidatorIndex]int
 }
 
 // minResetFactor is the least multiple of the base timeout that HandleValidatorReturn resets.
@@ -60,6 +64,19 @@ func (c *Coordinator) HandleValidatorReturn(now time.Time) {
 	if c.config.Reviewer.HasLostVotes() && c.voter.GetTimeout(c.voter.GetTimerView()) >= time.Duration(minResetFactor+c.absence.resetCount)*c.config.ViewTimeout {
 		c.absence.resetCount++
 		c.voter.ResetTimeout(now)
+	}
+}
+
+// HandleReturnNotice shortens the timeout if it is at least twice the limit of peer, which can have completed an honest quorum.
+// That limit starts at minAbsenceDuration and doubles with each use, so liars delay the growth only finitely, and never below that start.
+func (c *Coordinator) HandleReturnNotice(now time.Time, peer protocol.ValidatorIndex) {
+	state := &c.absence
+	if limit := minAbsenceDuration << state.shorteningCounts[peer]; c.voter.GetTimeout(c.voter.GetTimerView()) >= 2*limit {
+		if state.shorteningCounts == nil {
+			state.shorteningCounts = map[protocol.ValidatorIndex]int{}
+		}
+		state.shorteningCounts[peer]++
+		c.voter.ShortenTimeout(now, limit)
 	}
 }
 

@@ -94,3 +94,22 @@ func TestTimeoutGrowsDespiteRepeatedReturns(t *testing.T) {
 		require.Equal(t, expectedViews, resetViews, "hasLostVotes is %t", hasLostVotes)
 	}
 }
+
+// KB210: a liar sends a notice in every view, and an honest validator one at the end.
+func TestRepeatedReturnNoticesDoNotStopTheGrowth(t *testing.T) {
+	n := newTestNetwork(t, newFixture(t, 5, 1), 1)
+	coordinator := n.addNode(4, nil, Report{}).restoreCoordinator(&protocol.Actions{})
+	var shortened []time.Duration
+	const lastView = 400
+	for view := range uint32(lastView + 1) {
+		coordinator.AdvanceToView(n.now, view)
+		timeout := coordinator.voter.GetTimeout(view)
+		if coordinator.HandleReturnNotice(n.now, 0); coordinator.voter.GetTimeout(view) < timeout {
+			shortened = append(shortened, coordinator.voter.GetTimeout(view).Truncate(time.Second))
+		}
+	}
+	require.Equal(t, []time.Duration{minAbsenceDuration}, shortened)
+	require.Equal(t, 33*testViewTimeout, coordinator.voter.GetTimeout(lastView), "the longest timeout")
+	coordinator.HandleReturnNotice(n.now, 1)
+	require.Equal(t, minAbsenceDuration, coordinator.voter.GetTimeout(lastView).Truncate(time.Second))
+}

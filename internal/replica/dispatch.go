@@ -56,6 +56,8 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 		r.handleProgressRequest(from, message)
 	case wire.KindProgress:
 		r.handleProgress(now, from, message)
+	case wire.KindReturnNotice:
+		r.coordinator.HandleReturnNotice(now, from)
 	case wire.KindCertificateRequest:
 		r.server.HandleCertificateRequest(now, from, message)
 	case wire.KindBundleRequest:

@@ -98,6 +98,7 @@ func (r *Replica) handleStatusHeader(now time.Time, from protocol.ValidatorIndex
 	r.queueDelays.RecordStatement(now, from, header.ProcessorDelay, header.LinkDelay)
 	r.downloader.RecordApplied(from, header.Applied)
 	r.peers[from].view = header.View
+	r.detectMemberReturn(now, from)
 	if header.View > 0 && header.Applied == r.header.Number {
 		r.hasHighView = true
 	}

@@ -86,6 +86,7 @@ type Replica struct {
 	// faultyPeers holds those that have sent a certificate, checkpoint or batch that no honest validator sends.
 	faultyPeers *peerbudget.Penalties
 	idle        idleState
+	returns     returnState
 
 	networkClock *networktime.Clock
 	steadyClock  *networktime.SteadyClock
@@ -113,6 +114,8 @@ type Replica struct {
 // peerState is what a validator knows about one other. Nothing in it is verified.
 type peerState struct {
 	view uint32
+	// statusAt is the arrival of the last status, or zero.
+	statusAt time.Time
 	// nonce identifies the latest start of the peer.
 	nonce uint64
 }
@@ -147,6 +150,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 		r.gateway.ExpireRequests(now)
 	}
 	r.fastPath.TickRounds(now)
+	r.announceReturn(now)
 	if r.isVoting() {
 		r.followSampleView(now)
 	}

@@ -69,21 +69,29 @@ func TestLongViewEndsEarlyOnlyIfItsLeaderSendsNoEcho(t *testing.T) {
 	require.Less(t, measureView(), 4*time.Second)
 }
 
-// A liar signs no vote for another leader, and sends a proposal but no lock in its own views. An honest quorum runs again as its view begins.
-func TestFaultyLeaderDelaysNoCheckpointBy30SecondsAfterAnUndetectedOutage(t *testing.T) {
-	t.Parallel()
-	const failure = "time from the return of an honest quorum to a checkpoint"
-	if knownbug.ExpectFailure(t, "KB210", failure) {
-		return
-	}
+const lateAfterReturnFailure = "time from the return of an honest quorum to a checkpoint"
+
+// measureReturnUnderFaultyLeader returns the time from the return of an honest quorum to a checkpoint. A liar signs no vote for another leader,
+// and sends a proposal but no lock in its own views, the last of which begins with the return. isCut selects the messages that the absent
+// validator loses until then. If it is nil, that validator is down.
+func measureReturnUnderFaultyLeader(t *testing.T, hasReturnedBefore bool, isCut func(message delivery, absent protocol.ValidatorIndex) bool) time.Duration {
 	const liar, absent = 3, 4
 	n := startSettledNetwork(t, 5)
 	survivor, order := n.replicas[0], checkpoint.NewLeaderOrder(n.getMembers(), n.replicas[0].header)
-	n.replicas[absent], n.isLost = nil, func(message delivery) bool {
+	isWithheld := func(message delivery) bool {
 		if message.to == liar {
 			return isVoteMessage(message, agreement.PhasePrepare)
 		}
 		return message.from == liar && wire.Kind(message.payload[0]).IsCheckpoint()
+	}
+	if n.isLost = func(message delivery) bool { return isWithheld(message) || isCut != nil && isCut(message, absent) }; isCut == nil {
+		n.replicas[absent] = nil
+	}
+	if hasReturnedBefore {
+		n.runFor(10 * time.Minute)
+		for _, machine := range n.replicas[:absent] {
+			machine.HandleMessage(n.now, absent, wire.NewMessage(wire.KindReturnNotice))
+		}
 	}
 	n.runFor(30 * time.Minute)
 	for _, isLiarLeading := range []bool{false, true} {
@@ -91,8 +99,67 @@ func TestFaultyLeaderDelaysNoCheckpointBy30SecondsAfterAnUndetectedOutage(t *tes
 			n.runTick()
 		}
 	}
-	n.startValidator(absent)
+	if n.isLost = isWithheld; isCut == nil {
+		n.startValidator(absent)
+	}
 	startTime := n.now
 	n.waitForCheckpoint(0, survivor.header.Number+1)
-	require.LessOrEqual(t, n.now.Sub(startTime), resumptionTimeout, failure)
+	return n.now.Sub(startTime)
+}
+
+// KB210
+func TestFaultyLeaderDelaysNoCheckpointBy30SecondsAfterAnUndetectedOutage(t *testing.T) {
+	t.Parallel()
+	for name, isCut := range map[string]func(delivery, protocol.ValidatorIndex) bool{
+		"restart": nil,
+		"partition": func(message delivery, absent protocol.ValidatorIndex) bool {
+			return message.from == absent || message.to == absent
+		},
+		"receives nothing": func(message delivery, absent protocol.ValidatorIndex) bool { return message.to == absent },
+		"sends nothing":    func(message delivery, absent protocol.ValidatorIndex) bool { return message.from == absent },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.LessOrEqual(t, measureReturnUnderFaultyLeader(t, false, isCut), resumptionTimeout, lateAfterReturnFailure)
+		})
+	}
+}
+
+func TestFaultyLeaderDelaysNoCheckpointBy30SecondsAfterASecondReturn(t *testing.T) {
+	t.Parallel()
+	if !knownbug.ExpectFailure(t, "KB210", lateAfterReturnFailure) {
+		require.LessOrEqual(t, measureReturnUnderFaultyLeader(t, true, nil), resumptionTimeout, lateAfterReturnFailure)
+	}
+}
+
+// KB210: a validator outside the sample shows its return only by a notice.
+func TestValidatorAnnouncesEachReturnOnceInALateView(t *testing.T) {
+	t.Parallel()
+	n, isCutOff, noticeCount := startSettledNetwork(t, 5), false, 0
+	n.isLost = func(message delivery) bool {
+		kind := wire.Kind(message.payload[0])
+		if kind == wire.KindReturnNotice && message.from == 4 && message.to == 0 {
+			noticeCount++
+		}
+		return kind == checkpoint.KindReport || isCutOff && message.to == 4
+	}
+	n.runFor(time.Minute)
+	require.Zero(t, noticeCount, "notices in early views")
+	n.runFor(10 * time.Minute)
+	noticeCount, isCutOff = 0, true
+	n.runFor(20 * time.Second)
+	isCutOff = false
+	n.runFor(20 * time.Second)
+	require.Equal(t, 1, noticeCount, "notices after a partition")
+	n.startValidator(4)
+	n.runFor(20 * time.Second)
+	require.Equal(t, 2, noticeCount, "notices after a restart")
+
+	n.runFor(10 * time.Minute)
+	machine := n.replicas[0]
+	view := machine.coordinator.GetView() + 1
+	n.waitUntil("the next view", func() bool { return machine.coordinator.GetView() == view })
+	machine.HandleMessage(n.now, 3, wire.NewMessage(wire.KindReturnNotice))
+	n.runFor(11 * time.Second)
+	require.Greater(t, machine.coordinator.GetView(), view, "view 11 s after a notice")
 }

@@ -48,6 +48,8 @@ const (
 	KindReservationAck
 	KindReservationTableRequest
 	KindReservationTable
+	// KindReturnNotice exists from Version10 on.
+	KindReturnNotice
 )
 
 // Messages of replica.Supervisor.

@@ -90,6 +90,7 @@ var kindSpecs = [256]KindSpec{
 
 	KindReservationTableRequest: {"reservation_table_request", maxControlBytes, CarrierDatagram, 0},
 	KindReservationTable:        {"reservation_table", 4 << 10, CarrierDatagram, 0},
+	KindReturnNotice:            {"return_notice", 16, CarrierDatagram, 0},
 
 	KindScoped:        {"scoped", 4<<10 + 16, CarrierDatagram, 0},
 	KindChangeNotice:  {"change_notice", 16, CarrierDatagram, 0},
