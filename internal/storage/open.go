@@ -93,6 +93,9 @@ func Open(options Options) (*Store, *Recovery, error) {
 			return nil, nil, errors.Join(describeFailure(options.Directory, err), store.Close())
 		}
 	}
+	if store.metadata.seal.isOnDisk() {
+		store.scheduleSealCheck()
+	}
 	recovery := recovering.recovery
 	options.Logger.Info("opened the data directory", "checkpoint", store.storedNumber.Load(), "image", recovering.imageNumber,
 		"record_count", len(recovery.Records), "is_stale", recovery.IsStale, "duration", time.Since(startTime))

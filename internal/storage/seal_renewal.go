@@ -17,24 +17,50 @@ import (
 // sealCheckInterval is the least time between two comparisons of the change times with the metadata.
 const sealCheckInterval = 100 * time.Millisecond
 
-// renewSeal requires walMutex, and that advanceSeal has just run. It leaves a seal that is missing or was replaced.
+// idleSealCheckInterval is the time between two comparisons without a sync, which is rare in a network without a quorum.
+const idleSealCheckInterval = time.Second
+
+// scheduleSealCheck syncs the log after any change of the attributes, until the first failure or Close.
+func (s *Store) scheduleSealCheck() {
+	time.AfterFunc(idleSealCheckInterval, func() {
+		s.walMutex.Lock()
+		if s.failure.Load() != nil {
+			s.walMutex.Unlock()
+			return
+		}
+		isChanged, err := s.hasChangedAttributes()
+		s.walMutex.Unlock()
+		if isChanged || err != nil {
+			_ = s.SyncRecords() // The next write returns its error.
+		}
+		s.scheduleSealCheck()
+	})
+}
+
+// hasChangedAttributes requires walMutex. It is false for a seal that is missing or was replaced.
+func (s *Store) hasChangedAttributes() (bool, error) {
+	fileSystem, directory := s.options.FS, s.options.Directory
+	actual, statError := readFileIdentity(fileSystem, getSealPath(fileSystem, directory, s.metadata.sealNumber))
+	walFiles, listError := readWALIdentities(fileSystem, directory)
+	if err := errors.Join(statError, listError); errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil || actual.inode != s.metadata.seal.inode {
+		return false, err
+	}
+	return actual.changeNanos != s.metadata.seal.changeNanos || checkWriteTimes(walFiles, actual.changeNanos) != nil, nil
+}
+
+// renewSeal requires walMutex, and that advanceSeal has just run.
 func (s *Store) renewSeal() error {
 	if !s.metadata.seal.isOnDisk() || time.Since(s.sealCheckedAt) < sealCheckInterval {
 		return nil
 	}
 	s.sealCheckedAt = time.Now()
-	fileSystem, directory := s.options.FS, s.options.Directory
-	path := getSealPath(fileSystem, directory, s.metadata.sealNumber)
-	actual, statError := readFileIdentity(fileSystem, path)
-	walFiles, listError := readWALIdentities(fileSystem, directory)
-	if err := errors.Join(statError, listError); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil || actual.inode != s.metadata.seal.inode {
+	if isChanged, err := s.hasChangedAttributes(); !isChanged {
 		return err
 	}
-	if actual.changeNanos == s.metadata.seal.changeNanos && checkWriteTimes(walFiles, actual.changeNanos) == nil {
-		return nil
-	}
+	fileSystem, directory := s.options.FS, s.options.Directory
+	path := getSealPath(fileSystem, directory, s.metadata.sealNumber)
 	s.metadataMutex.Lock()
 	defer s.metadataMutex.Unlock()
 	renewed, err := advanceChangeTime(fileSystem, path)

@@ -1,12 +1,14 @@
 package storage_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -210,6 +212,22 @@ func TestAttributeChangeDuringARunThatCrashesIsNotStale(t *testing.T) {
 			require.False(t, recovery.IsStale, "the intact directory is stale")
 		})
 	}
+}
+
+// KB16: a validator without a quorum seldom syncs its log.
+func TestAttributeChangeAfterTheLastSyncIsNotStale(t *testing.T) {
+	t.Parallel()
+	d := newRealDirectory(t)
+	store, metadataPath := d.runVotes(""), filepath.Join(d.options.Directory, "metadata")
+	previous, err := os.ReadFile(metadataPath)
+	require.NoError(t, err)
+	d.runShell("chmod g+w data/*.seal")
+	require.Eventually(t, func() bool {
+		renewed, err := os.ReadFile(metadataPath)
+		return err == nil && !bytes.Equal(renewed, previous)
+	}, time.Minute, 50*time.Millisecond, "the renewal of the seal")
+	d.stopStore(store, true)
+	d.requireStale(false)
 }
 
 func TestRenewedSealHidesNoRestore(t *testing.T) {
