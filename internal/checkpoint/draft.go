@@ -272,7 +272,7 @@ func readReports(members *membership.Configuration, reader *wire.Reader, hasStea
 	for _, report := range reports {
 		report.ClockMillis = reader.ReadUvarint()
 		if hasSteadyClocks {
-			report.decodeSteadyField(reader.ReadUvarint())
+			report.decodeSteadyField(members, reader.ReadUvarint())
 		}
 	}
 	for laneIndex := range members.LaneCount {

@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
 )
 
 func TestProvisionalEntriesAreEligibleAfterDecoding(t *testing.T) {
@@ -36,7 +38,9 @@ func TestProvisionalEntriesAreEligibleAfterDecoding(t *testing.T) {
 		proposal, err := f.verifyDraft(draft)
 		require.NoError(t, err)
 		unconfirmed := slices.DeleteFunc(slices.Clone(provisionalIndexes), func(index int) bool { return voteCounts[index] > f.members.Parameters.FaultyCount })
-		require.Equal(t, []EligibleBatch{{ChainHeader: draft.Headers[0], IsEligible: isEligible, ProvisionalIndexes: provisionalIndexes, UnconfirmedIndexes: unconfirmed}}, proposal.Eligible)
+		require.Equal(t, []EligibleBatch{{
+			ChainHeader: draft.Headers[0], IsEligible: isEligible, ProvisionalIndexes: provisionalIndexes, UnconfirmedIndexes: unconfirmed, UnconfirmedWithImagesIndexes: unconfirmed,
+		}}, proposal.Eligible)
 	}
 	draft.markProvisional(f.members, 0, nil)
 	requireTally([]bool{true, true, true, false, false}, 2)
@@ -168,5 +172,38 @@ func TestLeaderListsUndeterminedEntryInFirstView(t *testing.T) {
 		}
 		n.requireBundles(testViewTimeout)
 		require.Equal(t, []int{0}, n.nodes[0].bundle.Proposal.Eligible[0].ProvisionalIndexes)
+	}
+}
+
+// R15: f+1 reports that can be those of images confirm an entry, but not for a validator with a register, and not before wire version 10.
+func TestPossibleImagesConfirmAProvisionalEntry(t *testing.T) {
+	for _, test := range []struct {
+		wireVersion, imageCount int
+		expectedIndexes         []int
+	}{{wire.Version10, 4, []int{0}}, {wire.Version10, 5, []int{}}, {wire.Version9, 5, []int{0}}} {
+		f := newFixture(t, 20, 1)
+		f.members.ProtocolVersion = test.wireVersion
+		chain, reports := f.extendChain(nil, 0, 0, 1), make([]Report, f.members.Parameters.Quorum)
+		for signer := range reports {
+			reports[signer] = Report{SteadyClockMillis: 7, CanBeImage: signer < test.imageCount}
+		}
+		reports[0].Lanes = []LaneReport{buildLaneReport(chain, LevelLock, func(*lane.Batch, int) Level { return LevelLock })}
+		draft := f.buildDraft(reports, chain)
+		draft.UpgradesHeader = true
+		draft.markProvisional(f.members, 0, func(EntryKey, voteCount) bool { return true })
+		proposal, err := f.verifyDraft(draft)
+		require.NoError(t, err)
+		require.Equal(t, []int{0}, proposal.Eligible[0].UnconfirmedIndexes, "%+v", test)
+		require.Equal(t, test.expectedIndexes, proposal.Eligible[0].UnconfirmedWithImagesIndexes, "%+v", test)
+	}
+}
+
+// A faulty reporter can have set that bit in an earlier checkpoint, whose time floor must stay the same.
+func TestImageBitIsPartOfTheClockBeforeWireVersion10(t *testing.T) {
+	for wireVersion, expectedMillis := range map[int]uint64{wire.Version9: canBeImageBit/2 + 1, wire.Version10: 1} {
+		var report SignedReport
+		report.decodeSteadyField(&membership.Configuration{ProtocolVersion: wireVersion}, canBeImageBit|2)
+		require.Equal(t, expectedMillis, report.SteadyClockMillis)
+		require.EqualValues(t, canBeImageBit|2, report.encodeSteadyField())
 	}
 }

@@ -28,6 +28,8 @@ type EligibleBatch struct {
 	ProvisionalIndexes []int
 	// UnconfirmedIndexes ascend, and name those of ProvisionalIndexes for which at most f reports have a vote or can lack one.
 	UnconfirmedIndexes []int
+	// UnconfirmedWithImagesIndexes is the same if the reports with CanBeImage can lack one too.
+	UnconfirmedWithImagesIndexes []int
 }
 
 // Tally is the result of the recount of a valid proposal.
@@ -84,7 +86,8 @@ func recountEntries(members *membership.Configuration, draft *Draft) (Tally, err
 		return Tally{}, err
 	}
 	p, reportCount := &members.Parameters, len(draft.Reports)
-	complete, incompleteCount := countCompleteReports(draft, counts)
+	withoutVouched := countCompleteReports(draft, counts, func(report *SignedReport) bool { return report.CanLackVotes })
+	withoutImages := countCompleteReports(draft, counts, func(report *SignedReport) bool { return report.CanLackVotes || report.CanBeImage })
 	tally := Tally{IsLaneActive: make([]bool, members.LaneCount)}
 	var entryCounts []voteCount
 	var isEligible []bool
@@ -115,10 +118,8 @@ func recountEntries(members *membership.Configuration, draft *Draft) (Tally, err
 			continue
 		}
 		if len(batch.ProvisionalIndexes) > 0 {
-			entryCounts = complete[headerIndex].countEntries(entryCounts[:0], header.PaymentCount)
-			batch.UnconfirmedIndexes = slices.DeleteFunc(slices.Clone(batch.ProvisionalIndexes), func(index int) bool {
-				return int(entryCounts[index].votes)+incompleteCount > p.FaultyCount
-			})
+			batch.UnconfirmedIndexes = withoutVouched.listUnconfirmed(p, headerIndex, &batch)
+			batch.UnconfirmedWithImagesIndexes = withoutImages.listUnconfirmed(p, headerIndex, &batch)
 		}
 		if eligibleCount < len(entryCounts) {
 			batch.IsEligible = slices.Clone(isEligible)
@@ -128,15 +129,28 @@ func recountEntries(members *membership.Configuration, draft *Draft) (Tally, err
 	return tally, nil
 }
 
-// countCompleteReports takes the result of countBatches, and returns that of the reports without CanLackVotes, and the number of the others.
-func countCompleteReports(draft *Draft, counts []batchCount) (complete []batchCount, incompleteCount int) {
-	canLackVotes := func(report *SignedReport) bool { return report.CanLackVotes }
+// completeCounts is the result of countBatches for the reports that lack no vote, and the number of the others.
+type completeCounts struct {
+	batches         []batchCount
+	incompleteCount int
+}
+
+// countCompleteReports takes the result of countBatches for all reports of draft.
+func countCompleteReports(draft *Draft, counts []batchCount, canLackVotes func(*SignedReport) bool) completeCounts {
 	if len(draft.provisional) == 0 || !slices.ContainsFunc(draft.Reports, canLackVotes) {
-		return counts, 0
+		return completeCounts{batches: counts}
 	}
 	reports := slices.DeleteFunc(slices.Clone(draft.Reports), canLackVotes)
-	complete, _ = countBatches(&Draft{Headers: draft.Headers, Reports: reports}) // It has succeeded for all reports.
-	return complete, len(draft.Reports) - len(reports)
+	complete, _ := countBatches(&Draft{Headers: draft.Headers, Reports: reports}) // It has succeeded for all reports.
+	return completeCounts{batches: complete, incompleteCount: len(draft.Reports) - len(reports)}
+}
+
+// listUnconfirmed returns the provisional indexes of batch for which at most f reports have a vote or can lack one.
+func (c completeCounts) listUnconfirmed(p *params.Parameters, headerIndex int, batch *EligibleBatch) []int {
+	entryCounts := c.batches[headerIndex].countEntries(nil, batch.PaymentCount)
+	return slices.DeleteFunc(slices.Clone(batch.ProvisionalIndexes), func(index int) bool {
+		return int(entryCounts[index].votes)+c.incompleteCount > p.FaultyCount
+	})
 }
 
 // countEntries appends the count of each of the batch's entryCount entries to buffer.

@@ -52,7 +52,9 @@ type Report struct {
 	ClockMillis, SteadyClockMillis uint64
 	// CanLackVotes means that the reporter was vouched for, so an absent vote shows nothing (R15).
 	CanLackVotes bool
-	Lanes        []LaneReport
+	// CanBeImage means that the reporter lacks recovery.Permissions.HasAllLiveVotes (R15). It exists from wire.Version10 on.
+	CanBeImage bool
+	Lanes      []LaneReport
 }
 
 // SignedReport is an immutable report in its encoded form, with one section per lane.
@@ -62,6 +64,7 @@ type SignedReport struct {
 	// SteadyClockMillis is 0 in a report from a log record of version 1, whose signature omits the field.
 	SteadyClockMillis uint64
 	CanLackVotes      bool
+	CanBeImage        bool
 	Sections          []*Section
 	Signature         payment.Signature
 }
@@ -69,6 +72,7 @@ type SignedReport struct {
 // SignReport encodes and signs report as validator signer. Lanes that report omits are empty.
 func SignReport(members *membership.Configuration, keyring protocol.Keyring, signer protocol.ValidatorIndex, epoch uint64, report Report) *SignedReport {
 	signed := &SignedReport{Signer: signer, ClockMillis: report.ClockMillis, SteadyClockMillis: report.SteadyClockMillis, CanLackVotes: report.CanLackVotes, Sections: make([]*Section, members.LaneCount)}
+	signed.CanBeImage = report.CanBeImage && members.ProtocolVersion >= wire.Version10
 	for laneIndex := range signed.Sections {
 		var laneReport LaneReport
 		if laneIndex < len(report.Lanes) {
@@ -80,14 +84,24 @@ func SignReport(members *membership.Configuration, keyring protocol.Keyring, sig
 	return signed
 }
 
+// canBeImageBit of the steady field is above twice any clock before the year 6400.
+const canBeImageBit = 1 << 48
+
 func (r *SignedReport) encodeSteadyField() uint64 {
+	field := r.SteadyClockMillis << 1
 	if r.CanLackVotes {
-		return r.SteadyClockMillis<<1 | 1
+		field |= 1
 	}
-	return r.SteadyClockMillis << 1
+	if r.CanBeImage {
+		field |= canBeImageBit
+	}
+	return field
 }
 
-func (r *SignedReport) decodeSteadyField(field uint64) {
+func (r *SignedReport) decodeSteadyField(members *membership.Configuration, field uint64) {
+	if members.ProtocolVersion >= wire.Version10 {
+		r.CanBeImage, field = field&canBeImageBit != 0, field&^canBeImageBit
+	}
 	r.SteadyClockMillis, r.CanLackVotes = field>>1, field&1 != 0
 }
 
@@ -117,7 +131,7 @@ func (r *SignedReport) appendTo(buffer []byte) []byte {
 func readSignedReport(members *membership.Configuration, reader *wire.Reader, signer protocol.ValidatorIndex) *SignedReport {
 	steadyField := reader.ReadUvarint()
 	report := readVersion1Report(members, reader, signer)
-	report.decodeSteadyField(steadyField)
+	report.decodeSteadyField(members, steadyField)
 	return report
 }
 

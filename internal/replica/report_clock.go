@@ -26,6 +26,7 @@ func (r *Replica) buildTimedReport(now time.Time) checkpoint.Report {
 	r.observeNetworkClock(now)
 	r.output.AppendRecord(r.header.Number+protocol.LiveEpochCount, wire.RecordSteadyClock, r.steadyClock.EncodePeriod(now))
 	report.SteadyClockMillis, report.CanLackVotes = r.steadyClock.ReadMillis(now), r.canLackVotes()
+	report.CanBeImage = !r.recovery.GetPermissions().HasAllLiveVotes
 	return report
 }
 

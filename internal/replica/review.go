@@ -11,6 +11,7 @@ import (
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -96,7 +97,7 @@ func (p *proposalReviewer) CheckProvisional(proposal *checkpoint.Proposal, seale
 	voids := r.voidGuard.NewVoidCheck(&r.members.Parameters, p.getAudit(proposal, sealed), locks.IsLocked)
 	for position, eligible := range proposal.Eligible {
 		for _, index := range eligible.ProvisionalIndexes {
-			_, isUnconfirmed := slices.BinarySearch(eligible.UnconfirmedIndexes, index)
+			_, isUnconfirmed := slices.BinarySearch(p.listUnconfirmed(&eligible), index)
 			if cause := p.findObjection(proposal.Hash, p.batches[position], index, isUnconfirmed, locks, voids); cause != "" {
 				rejected = append(rejected, checkpoint.EntryKey{BatchHash: eligible.Hash, Index: index})
 				err = cmp.Or(err, fmt.Errorf("payment %s (lane %d, height %d, index %d) has too few locks to be eligible, and %s; the checkpoint needs the reports of more validators",
@@ -107,14 +108,27 @@ func (p *proposalReviewer) CheckProvisional(proposal *checkpoint.Proposal, seale
 	return rejected, err
 }
 
+// listUnconfirmed returns the provisional entries of eligible that can lack every honest vote.
+// Without a register, one reported lock can be all that shows a final payment after undetected rollbacks.
+// Reports tell from wire.Version10 on whether those are possible.
+func (p *proposalReviewer) listUnconfirmed(eligible *checkpoint.EligibleBatch) []int {
+	switch r := p.replica; {
+	case r.config.HasRegister:
+		return eligible.UnconfirmedIndexes
+	case r.members.ProtocolVersion >= wire.Version10:
+		return eligible.UnconfirmedWithImagesIndexes
+	default:
+		return nil
+	}
+}
+
 // findObjection returns why R15 forbids a prepare vote for a provisional entry, or "".
 func (p *proposalReviewer) findObjection(proposalHash protocol.Hash, batch *lane.Batch, index int, isUnconfirmed bool, locks snow.LockIndex, voids *finality.VoidCheck) string {
 	r, spend := p.replica, &batch.Payments[index]
 	if r.tracker.IsSpent(spend) {
 		return ""
 	}
-	// Without a register, one reported lock can be all that shows a final payment after undetected rollbacks.
-	if isUnconfirmed && r.config.HasRegister && !locks.IsLocked(spend) && r.hasExpired(spend, r.networkClock.ReadLatestMillis(r.now)) {
+	if isUnconfirmed && !locks.IsLocked(spend) && r.hasExpired(spend, r.networkClock.ReadLatestMillis(r.now)) {
 		return "it has expired without the votes of over a fifth of the validators"
 	}
 	// R8 shows that a rival which the proposal excludes is never decided.

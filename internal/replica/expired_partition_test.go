@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/wire"
+)
+
+// KB330: all validators pause for an hour, so their reports lack no vote. The faulty leader lists an expired payment that it has packed since.
+func TestFaultyLeaderChargesNoExpiredPaymentAfterAPause(t *testing.T) {
+	runWithSizes(t, "one liar", []int{5, 10}, func(t *testing.T, n *testNetwork) {
+		const liar = 1
+		machine, expired := n.replicas[0], n.createPayment(1, 10)
+		n.logConfidence([]int{liar}, n.sealBatch(machine, 4, 0, *expired), n.genesis.Parameters.LockConfidence)
+		n.disks[liar].syncedCount = len(n.disks[liar].records)
+		n.now = n.now.Add(time.Hour)
+		n.isLost = func(message delivery) bool {
+			return wire.Kind(message.payload[0]) == checkpoint.KindReport && message.to != liar
+		}
+		n.startValidator(liar) // Its stalled path makes it retain its lock.
+		n.waitUntil("the proposal of the liar", func() bool { return machine.coordinator.GetProposal() != nil })
+		require.True(t, machine.coordinator.GetProposal().HasProvisionalEntries())
+		n.runFor(time.Second)
+		n.isLost = nil
+		n.waitForCheckpoint(0, 6)
+		require.False(t, machine.tracker.IsSpent(expired), "the expired payment is final")
+	})
+}
