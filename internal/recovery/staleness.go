@@ -22,6 +22,8 @@ type replyCounts struct {
 	highestCurrent, highestStaleWithReplies, highestVoting           uint64
 	// resumingCount of the votingCount validators have Progress.IsResuming at the highest certificate.
 	resumingCount int
+	// nearlyLaggingCount of the currentCount validators would lag after one more certificate.
+	nearlyLaggingCount int
 	// currentFollowerCount of the currentCount validators do not vote.
 	currentFollowerCount int
 	// unreservedCount of the currentCount validators have no reservation in which a vote can be missing from the disk.
@@ -137,8 +139,10 @@ func (m *Machine) findHighestReply() (highestNumber uint64, isComplete bool) {
 	if counts.currentCount >= requiredCount {
 		return counts.highestCurrent, true
 	}
+	// R20: their numbers can be one lower than those of other signers, so one more checkpoint of lag can hide a handover.
+	currentCount := counts.currentCount - counts.nearlyLaggingCount
 	isComplete = m.hasTestTimedOut() &&
-		counts.currentCount+1 >= m.parameters.Quorum && counts.currentCount+counts.staleWithRepliesCount >= requiredCount
+		currentCount+1 >= m.parameters.Quorum && currentCount+counts.staleWithRepliesCount >= requiredCount
 	return max(counts.highestCurrent, counts.highestStaleWithReplies), isComplete
 }
 
@@ -182,6 +186,9 @@ func (m *Machine) countReplies() replyCounts {
 		}
 		if reply.disk == DiskNotStale {
 			counts.currentCount, counts.highestCurrent = counts.currentCount+1, max(counts.highestCurrent, reply.number)
+			if reply.appliedNumber > 0 && m.isLagging(reply.appliedNumber-1) {
+				counts.nearlyLaggingCount++
+			}
 			if !reply.isVoting {
 				counts.currentFollowerCount++
 			}

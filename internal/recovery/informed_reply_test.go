@@ -1,0 +1,24 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/membership"
+)
+
+// KB2220: the informed validator can have signed the boundary of a handover, two above its number, whose old key is the lagging replier.
+func TestInformedReplyDoesNotCountBesideAPossibleOldKey(t *testing.T) {
+	for lag, isPassExpected := range map[uint64]bool{membership.MaxReplierLag - 1: true, membership.MaxReplierLag: false} {
+		f := newFixture(t, 131, Config{})
+		quorum := f.parameters.Quorum
+		require.Equal(t, quorum, f.parameters.CountCoveringReplies())
+		f.sendReplies(1, quorum-2, Progress{HighestNumber: testStartNumber, AppliedNumber: testStartNumber})
+		f.sendReplies(quorum-1, quorum-1, Progress{HighestNumber: testStartNumber, AppliedNumber: testStartNumber - lag})
+		f.sendReplies(quorum, quorum, Progress{HighestNumber: testStartNumber, AppliedNumber: testStartNumber, Disk: DiskStaleWithReplies})
+		f.runFor(StalledNetworkTimeout + time.Second)
+		require.Equal(t, isPassExpected, f.GetPhase().HasPassed(), "lag %d", lag)
+	}
+}
