@@ -87,13 +87,15 @@ func measureReturnUnderFaultyLeader(t *testing.T, hasReturnedBefore bool, isCut 
 	if n.isLost = func(message delivery) bool { return isWithheld(message) || isCut != nil && isCut(message, absent) }; isCut == nil {
 		n.replicas[absent] = nil
 	}
+	outage := 30 * time.Minute
 	if hasReturnedBefore {
+		outage = 24 * time.Minute // The timeout is then below the 40 s that a second notice shortens.
 		n.runFor(10 * time.Minute)
 		for _, machine := range n.replicas[:absent] {
 			machine.HandleMessage(n.now, absent, wire.NewMessage(wire.KindReturnNotice))
 		}
 	}
-	n.runFor(30 * time.Minute)
+	n.runFor(outage)
 	for _, isLiarLeading := range []bool{false, true} {
 		for (order.GetLeader(survivor.coordinator.GetView()) == liar) != isLiarLeading {
 			n.runTick()

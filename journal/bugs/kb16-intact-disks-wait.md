@@ -22,10 +22,13 @@ A position in the name of a file with a known birth time would show both `cp` an
 A start and a clean stop before `chown` avoid the mark.
 A model tester showed the same on processes for `chown -R` or `tar --atime-preserve` on a running validator, which logs nothing until a later crash.
 A sync of the log now compares the change times, at most every 100 ms, and stores a new one together with the end of the log from memory (`storage/seal_renewal.go`). A clean stop does the same, so a restore under the running validator still shows.
-A crash before the next such sync leaves the disk stale. In a network without a quorum, that sync can be far off.
-The argument above covers only a change after a crash, without a register. Two fixes were not tried: a timer for that comparison, and accepting the disk by its register, as a vouch does, which has the risk of [KB1921](kb1921-register-replaced-a-reply.md).
+In a network without a quorum the next sync can be far off, so a timer now makes that comparison once a second too (`TestAttributeChangeAfterTheLastSyncIsNotStale`).
 
-**Cost.** Up to ten times a second, a sync reads the attributes of seven files.
+The argument above covers the rest. A change that the validator has not seen before its crash leaves the same files as one after the crash, and any timer leaves such an interval.
+A register does not separate the two runs either, if it is restored together with the files: it then has the stamp of the backup, as after a crash at that time. Trusting it lost payments in [KB1921](kb1921-register-replaced-a-reply.md).
+So the operator's vouch, which does use the register, stays necessary.
+
+**Cost.** Up to eleven times a second, the store reads the attributes of seven files.
 
 **Tests.** `TestUnsignedClaimsKeepTheTestOpenWithoutAMark`, `TestAttributeChangeAfterACleanStopIsNotStale`, `TestTwoOldImagesAndTwoLaggingValidatorsOfSixWaitForASurvivor`,
 `TestAttributeChangeDuringARunThatCrashesIsNotStale`, `TestRenewedSealHidesNoRestore`.

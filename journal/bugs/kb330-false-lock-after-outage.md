@@ -1,6 +1,6 @@
 # KB330: a false lock charges an expired payment after an outage
 
-**Found** by a model, while closing the same fault for votes ([clocks.md](../clocks.md)). **Closed with fencing registers, and open without them,** where no rule can close it.
+**Found** by a model, while closing the same fault for votes ([clocks.md](../clocks.md)). **Closed with fencing registers, and after an outage without restarts.** In the remaining case, no rule closes it and keeps a survivor's final payment.
 
 **Cause.** The batches of the first two epochs after an outage, or three if the first was reported before it, have the checkpoint times from before the outage. A faulty batcher can pack a payment there that has expired since.
 It gets no honest vote, but a provisional entry needs none (R15). It becomes one in three ways:
@@ -49,7 +49,7 @@ The four validators of run 1 have no register, or they would know that they are 
 | Network | Result |
 |---|---|
 | Honest validators with a register are in every quorum | KB330 is closed |
-| No registers | Unchanged |
+| No registers | See [below](#the-rule-without-a-register) |
 | Mixed, within the bound | A leader without a register can list the entry and fail its view. After two failed views, every other one retains no locks |
 | Mixed, after undetected rollbacks of over a fifth | A leader with a register that never locked the entry omits it. Earlier it retained a survivor's lock. That is KB1, and needs the payment to have expired too |
 
@@ -58,10 +58,25 @@ A report now states that its validator was vouched for, and counts like a vote. 
 
 Tests: the four `...WithRegisters` of `internal/replica`, and six mutations.
 
+### The rule without a register
+
+Run 1 needs images, and an image has restarted. So from wire version 10 on, a report states whether its validator lacks all its live votes, and a validator without a register applies the same rule with those reports counted as votes.
+Run 1 then has four of them, and keeps its payment. After a partition or a pause only the liars have such reports, and they are at most f. The vouched flag could not carry this, because validators with a register must not count it.
+
+A validator could instead apply the rule whenever it has not restarted itself. That covers more outages, but a bystander without the entry would then reject a survivor's payment beside any number of images. It was not built.
+
+One honest restart and f liars still pass the count. A higher count would lose a payment of f+1 images and their survivors, whose reports can be the same.
+That run is beyond the fault bound, so **within the bound a fix exists:** every validator could apply the rule for registers. It is the mutation `R15 an expired entry is rejected without a register`, which loses the final payment of run 1.
+Users keep the promise for survivors, because a lost final payment is worse than a late one.
+
+**Cost.** A bit in the report. The wait below now also exists without registers. Standbys that share over f keys have not restarted in the eyes of the others, so a survivor of theirs can lose an expired payment ([KB5](kb05-duplicate-key.md)).
+
+Tests: `TestFaultyLeaderChargesNoExpiredPaymentAfterAPause`, `TestPossibleImagesConfirmAProvisionalEntry` and three mutations.
+
 ### The wait above 128 validators
 
 With partial samples, a decided entry can have at most f votes in a bare quorum, and too many locks to be excluded. If it has expired, the rule then blocks the checkpoint.
-With 150 validators and 7 locks, none formed in 30 s of virtual time. Without registers, the same run kept the payment.
+With 150 validators and 7 locks, none formed in 30 s of virtual time. Without registers, the same run kept the payment, because all had restarted.
 
 No rule ends that wait and keeps both promises. Let the set P, of at most f validators, report the votes and locks. In one run P is honest, and the absent validators have decided the entry in time, so the checkpoint must hold it.
 In another, P includes the batcher and lies, and the entry was first packed after its expiry, so the checkpoint must not hold it. Statuses are unsigned, so the rest of the quorum has the same disks, clocks and messages in both.
