@@ -31,11 +31,19 @@ func (c *candidateCheck) recordReply(from protocol.ValidatorIndex, highestNumber
 	}
 }
 
-// findUnconfirmedCandidate returns the ledger's candidate with this peer ID, unless that is ready and has no stale mark.
-func (s *Supervisor) findUnconfirmedCandidate() *governance.Candidate {
+// findCandidate returns the ledger's candidate with this peer ID, if the ledger has the observer's configuration.
+func (s *Supervisor) findCandidate() *governance.Candidate {
 	state := s.config.Ledger.GetGovernance()
-	candidate := state.FindCandidate(s.config.Self)
-	if candidate == nil || state.Current.Number != s.observer.members.Number || candidate.ReadySince != 0 && !s.config.IsStale {
+	if state.Current.Number != s.observer.members.Number {
+		return nil
+	}
+	return state.FindCandidate(s.config.Self)
+}
+
+// findUnconfirmedCandidate returns the result of findCandidate, unless that is ready and has no stale mark.
+func (s *Supervisor) findUnconfirmedCandidate() *governance.Candidate {
+	candidate := s.findCandidate()
+	if candidate == nil || candidate.ReadySince != 0 && !s.config.IsStale {
 		return nil
 	}
 	return candidate
@@ -59,7 +67,7 @@ func (s *Supervisor) isCandidateConfirmed() bool {
 func (s *Supervisor) tickCandidate() {
 	o := s.observer
 	switch {
-	case s.isApplying() || s.findUnconfirmedCandidate() == nil:
+	case s.isApplying() || s.findCandidate() == nil:
 	case !s.isCandidateConfirmed():
 		s.queryMembers()
 	case s.config.IsStale:
@@ -77,6 +85,8 @@ func (s *Supervisor) tickCandidate() {
 				s.now, o.isApplying = now, false
 			}
 		})
+	default:
+		s.config.isConfirmedCandidate = true // That holds for a start after the declaration too.
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/payment"
 )
 
@@ -80,8 +81,18 @@ func (r *Replica) followGovernance() {
 	}
 }
 
-// isRetiring reports whether this key still votes in the epochs up to its boundary, but answers no progress request and no read poll.
-// It can run beside its successor, whose votes those answers would hide.
+// limitRetiringProgress gives the reply of a retiring key the last checkpoint before its retirement. It then counts only
+// for a requester without certificate B-1, whose replies show that the successor has not begun. It confirms no checkpoint.
+func (r *Replica) limitRetiringProgress(progress recovery.Progress) recovery.Progress {
+	if r.isRetiring() {
+		progress.AppliedNumber = r.retirementNumber - membership.RetirementLeadEpochs - 1
+		progress.IsVoting, progress.IsResuming, progress.StalledSeconds = false, false, 0
+	}
+	return progress
+}
+
+// isRetiring reports whether this key still votes in the epochs up to its boundary, but answers no read poll.
+// It can run beside its successor, whose votes its answers would hide.
 func (r *Replica) isRetiring() bool {
 	return r.retirementNumber != 0 && r.header.Number+membership.RetirementLeadEpochs >= r.retirementNumber
 }
