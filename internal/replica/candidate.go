@@ -113,7 +113,6 @@ func (s *Supervisor) declareReady() {
 	if candidate == nil || s.config.IsStale || !s.isCandidateConfirmed() || number+reads.MaxCertificateLag < s.observer.downloader.GetHighestNumber() {
 		return
 	}
-	s.config.isConfirmedCandidate = true
 	operation := governance.Operation{Kind: governance.KindReady, SeatID: candidate.SeatID, Counter: candidate.AdmittedAt, LastEpoch: number + pooledEpochCount}
 	s.AddOperation(operation.SignAndEncode(s.config.Genesis.NetworkID, s.config.SignOperation))
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -49,18 +50,32 @@ func TestQuorumThatNeedsTheSeatOfAHandoverReachesItsBoundary(t *testing.T) {
 	})
 }
 
-// One further validator answers the stale test, so only the reply of the old key is missing.
-func TestRestartInAQuorumThatNeedsTheSeatOfAHandover(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB1060", handoverHaltFailure) {
-		return
-	}
-	n := startHandoverNetwork(t, wire.Version10, false, func(*supervisedNetwork) {})
+// requireBoundaryAfterRestart restarts a validator at the checkpoint that precedes the boundary by lead.
+// One further validator only answers the stale test, which still needs the reply of the old key.
+func (n *supervisedNetwork) requireBoundaryAfterRestart(lead uint64) {
 	n.keepQuorumUntilRetirement(1)
+	n.runUntilCheckpoint(n.boundary - lead)
 	n.isLost = func(next delivery) bool {
 		return int(next.from) == n.genesis.Parameters.Quorum && getInnerKind(next.payload) != wire.KindProgress
 	}
 	n.startHost(1)
 	n.requireCheckpointInTime(n.boundary)
+}
+
+// KB1060
+func TestRestartInAQuorumThatNeedsTheSeatOfAHandover(t *testing.T) {
+	t.Parallel()
+	for _, lead := range []uint64{membership.RetirementLeadEpochs, 2} {
+		t.Run(fmt.Sprintf("lead=%d", lead), func(t *testing.T) {
+			startHandoverNetwork(t, wire.Version10, false, func(*supervisedNetwork) {}).requireBoundaryAfterRestart(lead)
+		})
+	}
+}
+
+func TestRestartInTheLastEpochOfAQuorumThatNeedsTheSeatOfAHandover(t *testing.T) {
+	if !knownbug.ExpectFailure(t, "KB1060", handoverHaltFailure) {
+		startHandoverNetwork(t, wire.Version10, false, func(*supervisedNetwork) {}).requireBoundaryAfterRestart(1)
+	}
 }
 
 func TestGaplessHandoverHasNoEpochWithBothKeys(t *testing.T) {
@@ -84,11 +99,16 @@ func TestGaplessHandoverHasNoEpochWithBothKeys(t *testing.T) {
 			n.runUntil("a checkpoint of the old key", func() bool { return n.hosts[oldKeyID].GetStatus().Checkpoint == number })
 			old, isAnswering := n.hosts[oldKeyID].GetReplica(), number+membership.RetirementLeadEpochs < n.boundary
 			require.Equal(t, isAnswering, n.hosts[oldKeyID].GetStatus().IsReady)
-			for _, kind := range []wire.Kind{wire.KindProgressRequest, wire.KindReadPoll} {
-				messageCount := len(old.output.Messages)
-				old.HandleMessage(n.now, laggingID, wire.NewMessage(kind, old.peers[laggingID].nonce))
-				require.Equal(t, isAnswering, len(old.output.Messages) > messageCount, "answer to kind %d at checkpoint %d", kind, number)
-			}
+			messageCount, nonce := len(old.output.Messages), old.peers[laggingID].nonce
+			old.HandleMessage(n.now, laggingID, wire.NewMessage(wire.KindReadPoll, nonce))
+			require.Equal(t, isAnswering, len(old.output.Messages) > messageCount, "answer to a read poll at checkpoint %d", number)
+			messageCount = len(old.output.Messages)
+			old.HandleMessage(n.now, laggingID, wire.NewMessage(wire.KindProgressRequest, nonce))
+			progress, err := recovery.DecodeProgress(old.output.Messages[messageCount].Payload)
+			require.NoError(t, err)
+			require.Equal(t, isAnswering, progress.IsVoting, "confirmation at checkpoint %d", number)
+			require.Less(t, progress.AppliedNumber+membership.MaxReplierLag, n.boundary-1, "the reply at checkpoint %d counts beside certificate B-1", number)
+			require.Equal(t, old.downloader.GetHighestNumber(), progress.HighestNumber)
 		}
 		require.True(t, running.getOpenEpoch().AcceptsHeight(0, 0))
 		require.False(t, n.hosts[oldKeyID].GetReplica().getOpenEpoch().AcceptsHeight(0, 0), "the old key takes a batch after its boundary")
@@ -107,10 +127,23 @@ func TestGaplessHandoverHasNoEpochWithBothKeys(t *testing.T) {
 	})
 }
 
-// The disk can be an image from before the boundary, of a key that has voted since.
+// KB1060: the replies to the new start show that the seat has not begun.
+func TestNewKeyThatRestartsEarlyCompletesAQuorum(t *testing.T) {
+	t.Parallel()
+	runWithGaplessHandovers(t, func(*supervisedNetwork) {}, func(t *testing.T, n *supervisedNetwork) {
+		n.keepQuorumUntilRetirement(0)
+		n.startHost(newKeyID)
+		n.runUntilCheckpoint(n.boundary)
+		n.requireCheckpointInTime(n.boundary + 1)
+		require.Zero(t, n.hosts[newKeyID].disk.staleMarkNumber)
+	})
+}
+
+// No reply is early enough, so the disk can be an image from before the boundary, of a key that has voted since.
 func TestNewKeyThatRestartsAfterItsDeclarationIsStale(t *testing.T) {
 	t.Parallel()
 	runWithGaplessHandovers(t, func(*supervisedNetwork) {}, func(t *testing.T, n *supervisedNetwork) {
+		n.runUntilCheckpoint(n.boundary - recovery.BindingEpochCount + 1)
 		n.startHost(newKeyID)
 		n.runUntil("the Replica of the new key", func() bool { return n.hosts[newKeyID].GetReplica() != nil })
 		require.True(t, n.hosts[newKeyID].disk.isStale)

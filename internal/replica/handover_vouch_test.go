@@ -63,7 +63,7 @@ func TestMembersCatchUpFromTheOnlyDiskOfARetiringKey(t *testing.T) {
 	})
 }
 
-func TestRetiringKeyGivesNoCountedReplyInAStalledNetwork(t *testing.T) {
+func TestRetiringKeyLimitsItsReplyInAStalledNetwork(t *testing.T) {
 	n := startHandoverNetwork(t, wire.Version10, false, func(*supervisedNetwork) {})
 	n.runUntil("a retiring key", n.hosts[oldKeyID].GetReplica().isRetiring)
 	n.isolateHost(oldKeyID)
@@ -72,5 +72,6 @@ func TestRetiringKeyGivesNoCountedReplyInAStalledNetwork(t *testing.T) {
 	n.drainHost(oldKeyID)
 	progress, err := recovery.DecodeProgress(n.queue[0].payload)
 	require.NoError(t, err)
-	require.Equal(t, []any{recovery.DiskStale, false}, []any{progress.Disk, progress.IsVoting})
+	require.False(t, progress.IsVoting)
+	require.Less(t, progress.AppliedNumber+membership.MaxReplierLag, n.boundary-1, "the reply counts beside certificate B-1")
 }

@@ -83,12 +83,10 @@ func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []
 }
 
 // sendProgress gives an observer a reply that no stale test counts, because it can be an old key.
-// A retiring key gives only that reply, and only in a stalled network, whose last checkpoints can be on its disk alone.
 func (r *Replica) sendProgress(nonce uint64, requester protocol.ValidatorIndex) {
-	switch {
-	case !r.isRetiring() && int(requester) < len(r.peers):
-		r.output.Send(r.recovery.BuildProgress(requester, nonce).Encode(), requester)
-	case !r.isRetiring() || r.downloader.GetHighestCertificate().IsSuccessorOverdue(r.now):
+	if int(requester) < len(r.peers) {
+		r.output.Send(r.limitRetiringProgress(r.recovery.BuildProgress(requester, nonce)).Encode(), requester)
+	} else {
 		r.output.Send(encodeUncountedProgress(nonce, r.downloader.GetHighestNumber(), r.header.Number), requester)
 	}
 }
