@@ -55,16 +55,23 @@ func TestValidatorThatWasCutOffAsksForAnImageIfThatIsShorter(t *testing.T) {
 }
 
 // A bare quorum of six cannot answer a stale test (KB16), so the Replica after the state sync needs Config.IsKnownCurrent.
+// Two validators crash before the request for the image, or during its download.
 func TestBareQuorumOfSixResumesAfterAVotersStateSync(t *testing.T) {
-	n := cutOffBeyondAnImage(t, 6)
-	n.limitBundleRate(time.Second)
-	clear(n.replicas[n.genesis.Parameters.Quorum:])
-	n.waitUntil("a request for an image", func() bool { return n.replicas[0].downloader.IsAwaitingImage() })
-	isKnownCurrent, disk, source := n.replicas[0].GetStatus().IsKnownCurrent, n.disks[0], n.disks[1]
-	disk.bundles, disk.transitions, disk.certificate, n.isLost = source.bundles, source.transitions, source.certificate, nil
-	n.stopValidator(0)
-	n.startValidator(0, func(config *Config) { config.FollowsStateSync, config.IsKnownCurrent = true, isKnownCurrent })
-	n.requireResumption(len(n.disks))
+	for _, isCrashEarly := range []bool{true, false} {
+		n := cutOffBeyondAnImage(t, 6)
+		n.limitBundleRate(time.Second)
+		spares := n.replicas[n.genesis.Parameters.Quorum:]
+		if isCrashEarly {
+			clear(spares)
+		}
+		n.waitUntil("a request for an image", func() bool { return n.replicas[0].downloader.IsAwaitingImage() })
+		clear(spares)
+		isKnownCurrent, disk, source := n.replicas[0].GetStatus().IsKnownCurrent, n.disks[0], n.disks[1]
+		disk.bundles, disk.transitions, disk.certificate, n.isLost = source.bundles, source.transitions, source.certificate, nil
+		n.stopValidator(0)
+		n.startValidator(0, func(config *Config) { config.FollowsStateSync, config.IsKnownCurrent = true, isKnownCurrent })
+		n.requireResumption(len(n.disks))
+	}
 }
 
 func TestValidatorThatTheQuorumNeedsCatchesUpWithinAMinute(t *testing.T) {

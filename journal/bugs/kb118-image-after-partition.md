@@ -25,4 +25,5 @@ With a second validator killed in the run above, payments resumed after 98 s. A 
 
 **Tests.** `TestValidatorThatTheQuorumNeedsCatchesUpWithinAMinute`, `TestBareQuorumOfSixResumesAfterAVotersStateSync`, which replaces `TestVoterTakesNoImageIfABareQuorumCannotConfirmIt`, `TestValidatorThatWasCutOffForLongCompletesABareQuorum` and `TestValidatorThatWasCutOffAsksForAnImageIfThatIsShorter`.
 The latter replaces an expected failure that demanded an image although its replay took no time, which only the undone fix could pass.
+The replaced test of six validators required that no image is taken, so that two later crashes halt nothing. Its successor takes the image, with those crashes before and during the download, and requires checkpoints within 30 s.
 No test runs the path through the node's session, and the slow replay of a bare quorum has not run on processes.

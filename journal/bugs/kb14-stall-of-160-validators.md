@@ -10,5 +10,8 @@ Their slowest payment took 8.4 s. The run on many machines was not repeated.
 Five runs of the present code did not show it either. They had exactly 100 honest validators beside 32 in the mode `mixed`: three at 50 payments/s with the others down for 28 s, and two at 1,500 payments/s for 10 s. Their slowest payment took 5.1 s.
 The wait of the restarted validators in that run is [KB1020](kb213-paced-checkpoints.md).
 
+One more round before a lock was [built](kb17-liars-between-thresholds.md#failed-attempt-one-more-round-before-a-lock) for the mechanism that remains open. By the bound, it leaves no honest lock on the rival at 160 validators.
+It raised their p99 from 1.4 to 1.9 s with worldwide liars, and congested larger networks, so it was rejected.
+
 **Test.** `TestHundredOf160ValidatorsFormCheckpoint` has those counts, and fails without provisional entries.
 The expected failure `TestHundredOf160ValidatorsSettleLocksOnTwoRivals` has them with the open mechanism of [KB17](kb17-liars-between-thresholds.md). It does not show that this caused the stall.

@@ -45,4 +45,7 @@ Between 129 and 512 validators, an image now passes by the rule of the smaller n
 With long reservations no fix is possible for two or more such disks. Let A and B crash, and complete a bare quorum later. In another run they go on voting, too far away to be in any certificate,
 finalize a payment with the absent validators and f liars, and return to images. Their messages to the other validators are lost, so all honest ones that run have the same disks and messages in both.
 
+The same holds for one such disk where n+f is odd, because it is then a quorum with the absent validators and the liars. Where n+f is even, one disk could cosign, which failed as above.
+The proof assumes that a validator can vote for minutes without a trace at the others. The list of absent validators in the table removes that assumption, so KB15 has a possible fix, which is not built.
+
 **Tests.** `TestCrashedDisksCompleteAQuorumInSampledNetwork`, `TestImageWithoutSignaturesIsStaleInSampledNetwork` and `TestOpenTestOutlastsACleanStopUntilTheOperatorVouches`. `TestCrashedDiskCompletesAQuorumBeforeItsLongReservationEnds` is expected to fail.

@@ -29,4 +29,11 @@ A bare quorum of 5 resumed after 3.1 to 6.6 s instead of 10.2 s. One of 10 still
 **At the other sizes**, quorum - 1 validators share no honest one with every quorum, and no timeout keeps the protection of the normal path. In another run the validator is a recent image without its last votes, nobody lies, and the others' checkpoints are merely that slow. It has the same disk and messages.
 A timeout that counts from the start would let it vote there, and so count toward f in a network that advances without it.
 
+**Failed attempt.** Such a timeout was built: the stalled path 7 s after the start, whatever certificates form. The expected failures of KB213 and KB1020 both passed with it.
+But `TestStalledPathAfterTimeout` failed: a validator then votes in a network that has just formed a checkpoint, and so would every recent image. It was rejected.
+
+**The remaining triggers** have that cause, apart from the last. Let the honest quorum need k restarted validators. If k is 2 or more, or n+f is odd, they are a quorum with the absent validators and f liars, and so can be images that have finalized a payment with those.
+The other honest validators cannot tell, so any vote of the k can reverse it. Only the three checkpoints of the normal path exclude that, which the liars pace, and the 10 s give the absent validators the time to show the payment. That run has over f faults with its images,
+so a shorter wait is possible, but only at the price of that protection. For one validator where n+f is even, cosigning is possible up to 512 validators, and [was built](kb30-unsigned-claims.md), but its requests would add to the load after a power loss.
+
 **Tests.** `replica/paced_checkpoints_test.go`, and the mutations `R13 a passed cosigner`. `TestPacingLiarsDoNotDelayReturnWithoutCosigning` is expected to fail.

@@ -50,6 +50,9 @@ It broke 7 tests of the replicas. A refusal took 2.05 s instead of under 1 s, an
 A faulty batcher kept an unfunded payment alive for longer (`TestFaultyBatcherCannotKeepAnUnfundedPaymentAlive`), and `TestUnfundedPaymentIsRefusedDespiteALaterCredit` failed too.
 By R8, such a void also needs the votes of 12 reports at n = 20, so a leader's quorum with two liars can omit it each time. It was discarded.
 
+More rounds before a lock, as for [KB17](kb17-liars-between-thresholds.md), cannot help: V and C are no rivals, so a validator can vote for V and then lock C. Nor do the votes in the reports separate the runs. Validators 0, 1, 4 and 5 can have voted for V in all three, before they got C.
+[Signed statuses](kb17-liars-between-thresholds.md#not-built-signed-statuses) would, because the false lock of run 2 or 3 then has no proof. They were not built.
+
 **Tests.** `TestBareQuorumSettlesUndeterminedEntry` (10, 20 and 130 validators, also with votes for a rival), `TestBareQuorumSettlesUndeterminedVoid`, `TestBareQuorumSettlesUndeterminedVoidWithLaterCredit`,
 `TestBareQuorumSettlesManyUndeterminedEntries`, `TestFirstViewRejectsManyProvisionalPayments`, `TestFalseLockOfLeaderGetsNoQuorum`,
 `TestRivalOfProvisionalEntryIsNeverLocked` and the mutations of R15. `TestBareQuorumSettlesUndeterminedVoidWithLockedCredit` is expected to fail.

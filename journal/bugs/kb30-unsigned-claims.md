@@ -60,8 +60,10 @@ Trusting a fencing register was built, and [undone](kb1921-register-replaced-a-r
   was acked only by P, the liars and the absent validators. With two validators like V, the same proof applies.
   Cosigning for a single one was built and rejected. With seven replicas and long reservations it resumed in 13 s of virtual time, but only if P stated its votes right after its restart, which is the cause of KB173. [KB15](kb15-crash-with-long-reservation.md) has a second reason.
   `TestQuorumResumesRightAfterAPeerHasReturnedFromACrash` is expected to fail.
-- *A peer has just returned from a stale disk, and lacks its tables.* No argument covers this with a reservation for each checkpoint, and no fix was tried. The peer could request its tables one checkpoint earlier.
-  For one waiting validator among 129 to 512, cosigning was not tried again, although KB15's reason against it no longer applies.
+- *A peer has just returned from a stale disk, and lacks its tables.* With a reservation for each checkpoint, that lasts for one round trip, in which the network must fall to a bare quorum. Asking earlier only moves that interval, to a time at which the peer is stale and the quorum needs a vouch.
+  For two waiting validators, or one where n+f is odd, the proof above applies. Their later reservations were acked by the peer's lost disk, the liars and the absent validators, so no running honest validator has them.
+  For one among 129 to 512, cosigning was built. With 130 replicas it formed two checkpoints in 13 s of virtual time, where none had formed in 40 s. It was not kept: it changes which proposals are valid, for a trigger of one round trip,
+  and each cosigner sends 10 requests a second to every validator, also after a power loss of a fifth. So this case has a possible fix.
 - *A void without a proof is undetermined.* A cosigner cannot make the check of R15 for it.
 
 **Cost.** At 2,000 validators, one that returns from a crash or a stale disk fetches 40,000 datagrams of under 1 KB in about a minute, by calculation. The first vote after a recovery waits up to 1 s. Cosigning adds two message kinds, and permits proposals with one report fewer.
