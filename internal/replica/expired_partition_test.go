@@ -30,3 +30,11 @@ func TestFaultyLeaderChargesNoExpiredPaymentAfterAPause(t *testing.T) {
 		require.False(t, machine.tracker.IsSpent(expired), "the expired payment is final")
 	})
 }
+
+func TestOnlyAFirstStartCannotBeAnImageInTheFirstEpochs(t *testing.T) {
+	n := startTestNetwork(t, 5, 1)
+	require.False(t, n.replicas[0].canBeImage(), "after the first start")
+	n.restartValidators(listRange(0, 5))
+	n.waitUntil("validator 0 to vote", n.replicas[0].isVoting)
+	require.True(t, n.replicas[0].canBeImage(), "after a restart")
+}

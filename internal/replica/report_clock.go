@@ -8,6 +8,7 @@ import (
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -26,7 +27,7 @@ func (r *Replica) buildTimedReport(now time.Time) checkpoint.Report {
 	r.observeNetworkClock(now)
 	r.output.AppendRecord(r.header.Number+protocol.LiveEpochCount, wire.RecordSteadyClock, r.steadyClock.EncodePeriod(now))
 	report.SteadyClockMillis, report.CanLackVotes = r.steadyClock.ReadMillis(now), r.canLackVotes()
-	report.CanBeImage = !r.recovery.GetPermissions().HasAllLiveVotes
+	report.CanBeImage = r.canBeImage()
 	return report
 }
 
@@ -34,6 +35,13 @@ func (r *Replica) observeNetworkClock(now time.Time) {
 	if clockMillis, isKnown := r.networkClock.ReadSupportedMillis(now); isKnown {
 		r.steadyClock.ObserveClock(now, clockMillis)
 	}
+}
+
+// canBeImage is false for the stalled path of a first start at the genesis, before which nothing is final.
+func (r *Replica) canBeImage() bool {
+	permissions := r.recovery.GetPermissions()
+	followsGenesis := permissions.FirstOwnEpoch == protocol.FirstBatchEpoch && r.header.Number < recovery.BindingEpochCount
+	return !permissions.HasAllLiveVotes && !followsGenesis
 }
 
 func (r *Replica) hasExpired(entry *lane.Payment, nowMillis uint64) bool {
