@@ -115,12 +115,14 @@ func (m *Monitor) recordHearing(now time.Time, from protocol.ValidatorIndex, hea
 // EstimateFinalAge returns how long a payment of epoch that this validator makes final now can have been final at others.
 func (m *Monitor) EstimateFinalAge(epoch uint64) time.Duration {
 	isDeciding, spansSilence, bound := m.config.Voter.DescribeDecision()
-	if !isDeciding || m.config.Members.Parameters.Alpha == 1 {
+	if m.config.Members.Parameters.Alpha == 1 {
 		return 0
 	}
 	now, header := m.env.GetTime(), m.env.GetHeader()
 	finalTime := min(m.hearing.sentAt+statusAgeTolerance, bound)
-	if spansSilence {
+	if !isDeciding { // It has waited for a payment that a checkpoint brings, such as an earlier one of its payer.
+		finalTime = now.Sub(m.contact.origin) - m.MeasureSilenceAge()
+	} else if spansSilence {
 		finalTime = m.hearing.silence.Start
 	}
 	openedMillis := header.TimeMillis

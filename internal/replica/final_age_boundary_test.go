@@ -28,17 +28,19 @@ func (m observedMachine) TakeOutput() *Output {
 	return output
 }
 
+func recordFinalTime(times map[payment.ID]map[int]time.Time, index int, now time.Time, final finality.Finalized) {
+	if times[final.Payment.ID] == nil {
+		times[final.Payment.ID] = map[int]time.Time{}
+	}
+	times[final.Payment.ID][index] = now.Add(-final.Age)
+}
+
 // recordBoundaryTimes returns the time that each validator gives each payment, once it is final there by the rounds of a later configuration.
 func (n *supervisedNetwork) recordBoundaryTimes() map[payment.ID]map[int]time.Time {
 	times := map[payment.ID]map[int]time.Time{}
 	for index, host := range n.hosts {
 		host.config.WrapReplica = func(_ Config, created *Replica) Machine {
-			return observedMachine{created, func(final finality.Finalized) {
-				if times[final.Payment.ID] == nil {
-					times[final.Payment.ID] = map[int]time.Time{}
-				}
-				times[final.Payment.ID][index] = n.now.Add(-final.Age)
-			}}
+			return observedMachine{created, func(final finality.Finalized) { recordFinalTime(times, index, n.now, final) }}
 		}
 	}
 	return times

@@ -187,11 +187,8 @@ func TestCheckpointUnderHeavyLossCountsAsMissed(t *testing.T) {
 	require.Greater(t, n.replicas[4].reads.MeasureSilenceAge(), time.Second, "age of the payments of the next checkpoint")
 }
 
-// A validator lacks the batch of a final payment. As a batcher, it gives the payment a second entry, for which the others vote.
+// KB1826. A validator lacks the batch of a final payment. As a batcher, it gives the payment a second entry, for which the others vote.
 func TestSecondEntryDatesNoPaymentLater(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB1826", "after validator 0") {
-		return
-	}
 	for lagging := 1; lagging < 5; lagging++ {
 		runWithEachPhase(t, func(n *testNetwork, spend *lane.Payment, times map[int]time.Time) {
 			n.isLost = func(next delivery) bool {

@@ -106,7 +106,7 @@ func (v *Voter) countRuns(chain *laneState, positions []uint16, claims *boundCla
 			}
 			awaitsVotes := batch.spansSilence && !v.isSeenInVoting(batch) // Votes from before the silence show nothing.
 			previousTally := batch.tally
-			if countClaim(batch, positions, min(next.confidence, limit), number); next.hasExceptions || batch.tally != previousTally && v.isSeenInVoting(batch) {
+			if countClaim(batch, positions, min(next.confidence, limit), number); !batch.followsMissedBatch && (next.hasExceptions || batch.tally != previousTally && v.isSeenInVoting(batch)) {
 				batch.decisionBound = max(batch.decisionBound, v.statusTime)
 			}
 			if awaitsVotes && v.isSeenInVoting(batch) {

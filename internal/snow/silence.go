@@ -17,9 +17,14 @@ import (
 //
 // Heavy loss lets some statuses through, and so is no silence. Each batch therefore also has a bound: the time of the latest status that has shown
 // progress of the others' votes on it. Until there is one, the bound follows the covered time at its arrival, before which nobody had decided it.
+// If this validator seals a batch while it lacks one that others have locked, the votes can be for second entries, so that bound does not rise.
 
-// maxCoverageLag is how far the covered time is behind in an idle network without faults.
-const maxCoverageLag = 600 * time.Millisecond
+const (
+	// maxCoverageLag is how far the covered time is behind in an idle network without faults.
+	maxCoverageLag = 600 * time.Millisecond
+	// missedBatchLag replaces maxCoverageLag while a missing batch stops the covered time.
+	missedBatchLag = 450 * time.Millisecond
+)
 
 // Silence is a period in which too few statuses have arrived to decide an entry, on the clock of the covered time.
 // Start is negative for the time before this validator's start.
@@ -65,6 +70,27 @@ func (v *Voter) ReleaseDecisions() { v.heldUntilTick = min(v.heldUntilTick, v.ti
 func (v *Voter) RecordOwnBatch(batch *lane.Batch) {
 	state := v.findEpoch(batch.Epoch).lanes[batch.Lane].batches[batch.Height]
 	state.canRepeatEntries = state.spansSilence
+	if state.followsMissedBatch = v.lacksLockedBatch(); state.followsMissedBatch {
+		state.decisionBound = v.coveredTime + missedBatchLag
+	}
+}
+
+// lacksLockedBatch reports whether more members than alpha leaves out have locked a batch that this validator does not hold.
+func (v *Voter) lacksLockedBatch() bool {
+	for _, epoch := range v.epochs {
+		for index := range epoch.lanes {
+			chain, lockCount := &epoch.lanes[index], 0
+			for position := range chain.members {
+				if int(chain.members[position].lockedLength) > len(chain.batches) {
+					lockCount++
+				}
+			}
+			if lockCount > v.config.Parameters.SampleSize-v.config.Parameters.Alpha {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (v *Voter) isDecisionHeld(batch *batchState) bool {

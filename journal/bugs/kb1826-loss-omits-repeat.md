@@ -23,11 +23,28 @@ Five validator processes on three cores, about 168 payments in each run with a f
 | 50% inbound at one gateway | 1 | 0, 0, 0 | 0, 4 |
 | 30% everywhere | 1 | 0, 0, 1 | 0, 0 |
 
+## Second entries and waiting payments
+
+A batcher that lacks the first entry gives the payment a second one, for which the others do vote. After a silence, such an entry [waits](kb1980-second-entry-after-a-cut.md).
+**A batch that a validator seals while it lacks one that others have locked is now dated at most 450 ms after the covered time.** A decided payment that only a checkpoint makes final, because it has waited for an earlier one of its payer, now gets the time of that checkpoint's payments.
+
+Five replicas in virtual time, 12 seeds of 80 payments by 7 payers, with a second submission after 0.7 s. The counts omit the payments that only a checkpoint has brought:
+
+| Loss | Missing marks: before, after | False marks: before, after |
+|---|---|---|
+| 90% inbound at one gateway | 13, 0 of 84 | 45, 63 of 95 |
+| 70% inbound at one gateway | 37, 24 of 454 | 328, 347 of 449 |
+| 50% inbound at one gateway | 0, 0 of 473 | 84, 96 of 487 |
+| 30% everywhere | 0, 0 of 507 | 1, 2 of 453 |
+| 10% everywhere | 0, 0 of 513 | 0, 0 of 447 |
+
 ## What remains
 
-A batcher that lacks the first entry gives the payment a second one, for which the others do vote. That is the likely cause of the two missing marks above. After a silence, such an entry [waits](kb1980-second-entry-after-a-cut.md).
+With 70% loss, marks are still missing. The likely cause is that enough refreshes arrive to hide the loss, so that a checkpoint dates its payments by its arrival.
+A cut across the end of an epoch, after which real processes had [missed 11 of 11,489 marks](kb1980-second-entry-after-a-cut.md), missed none of 183 in virtual time, also before this fix. So it is not known whether the fix covers that.
 
-**Failed attempt.** A build dated every decision at most 0.6 s after the covered time. The test below passed, and no mark was missing in ten runs. But it marked 30 of 504 new payments with 30% loss everywhere,
-9 of 132 around a pause, and 12 of 101 around a cut of all links, and so failed `TestNewPaymentIsNotDatedBeforeItsSubmission`. A full fix needs the time of the decision from other validators, for example with their attestations.
+**Failed attempts.** A build dated every decision at most 0.6 s after the covered time. No mark was missing in ten runs. But it marked 30 of 504 new payments with 30% loss everywhere,
+9 of 132 around a pause, and 12 of 101 around a cut of all links, and so failed `TestNewPaymentIsNotDatedBeforeItsSubmission`. Another gave a payment the earliest time of all its entries, which changed no count of the table.
+A full fix needs the time of the decision from other validators, for example with their attestations. That is a new message, and was not built.
 
-**Tests:** `TestPaymentOfALateBatchIsNotDatedByItsArrival` and `TestCheckpointUnderHeavyLossCountsAsMissed`. `TestSecondEntryDatesNoPaymentLater` is expected to fail.
+**Tests:** `TestPaymentOfALateBatchIsNotDatedByItsArrival`, `TestCheckpointUnderHeavyLossCountsAsMissed`, `TestSecondEntryDatesNoPaymentLater`, `TestPaymentThatWaitsForACheckpointIsNotDatedByIt` and `TestSecondEntryAfterACutAcrossAnEpochDatesNoPaymentLater`. `TestUndetectedLossDatesNoPaymentLater` is expected to fail.

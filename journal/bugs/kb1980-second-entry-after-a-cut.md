@@ -12,4 +12,4 @@ The same script then showed 0 of 2,992, with 25 cuts.
 
 **Test:** `TestSecondEntryAfterACutDatesNoPaymentLater`.
 
-**Still open, as part of [KB1826](kb1826-loss-omits-repeat.md).** Another model tester saw 11 of 11,489 second submissions without the mark, after cuts of 1.2 to 1.7 s across the end of an epoch. The likely cause is that the gateway never holds the missed batch of the frozen epoch. No test has this trigger.
+**Still open, as part of [KB1826](kb1826-loss-omits-repeat.md).** Another model tester saw 11 of 11,489 second submissions without the mark, after cuts of 1.2 to 1.7 s across the end of an epoch. The likely cause is that the gateway never holds the missed batch of the frozen epoch. `TestSecondEntryAfterACutAcrossAnEpochDatesNoPaymentLater` has this trigger, but has never shown the bug.
