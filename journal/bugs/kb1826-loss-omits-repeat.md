@@ -35,7 +35,7 @@ Five replicas in virtual time, 12 seeds of 80 payments by 7 payers, with a secon
 | 90% inbound at one gateway | 13, 0 of 84 | 45, 63 of 95 |
 | 70% inbound at one gateway | 37, 24 of 454 | 328, 347 of 449 |
 | 50% inbound at one gateway | 0, 0 of 473 | 84, 96 of 487 |
-| 30% everywhere | 0, 0 of 507 | 1, 2 of 453 |
+| 30% everywhere | 0, 0 of 507 | 1, 1 of 453 |
 | 10% everywhere | 0, 0 of 513 | 0, 0 of 447 |
 
 ## What remains
@@ -44,7 +44,7 @@ With 70% loss, marks are still missing. The likely cause is that enough refreshe
 A cut across the end of an epoch, after which real processes had [missed 11 of 11,489 marks](kb1980-second-entry-after-a-cut.md), missed none of 183 in virtual time, also before this fix. So it is not known whether the fix covers that.
 
 **Failed attempts.** A build dated every decision at most 0.6 s after the covered time. No mark was missing in ten runs. But it marked 30 of 504 new payments with 30% loss everywhere,
-9 of 132 around a pause, and 12 of 101 around a cut of all links, and so failed `TestNewPaymentIsNotDatedBeforeItsSubmission`. Another gave a payment the earliest time of all its entries, which changed no count of the table.
+9 of 132 around a pause, and 12 of 101 around a cut of all links, and so failed `TestNewPaymentIsNotDatedBeforeItsSubmission`. Another gave a payment the earliest time of all its entries, and as many marks were missing.
 A full fix needs the time of the decision from other validators, for example with their attestations. That is a new message, and was not built.
 
 **Tests:** `TestPaymentOfALateBatchIsNotDatedByItsArrival`, `TestCheckpointUnderHeavyLossCountsAsMissed`, `TestSecondEntryDatesNoPaymentLater`, `TestPaymentThatWaitsForACheckpointIsNotDatedByIt` and `TestSecondEntryAfterACutAcrossAnEpochDatesNoPaymentLater`. `TestUndetectedLossDatesNoPaymentLater` is expected to fail.
