@@ -34,11 +34,13 @@ type hearingState struct {
 	sentAt  time.Duration
 	silence snow.Silence // the latest
 	loss    lossState
+	missed  missedState
 }
 
 // startHearing treats the time before the start as a silence.
 func (m *Monitor) startHearing() {
 	m.hearing = hearingState{arrivalTimes: make([]time.Duration, len(m.config.Members.Validators)), silence: snow.Silence{Start: beforeStart, End: ContactTimeout}}
+	m.hearing.missed.claimedNumbers = make([]uint64, len(m.config.Members.Validators))
 	m.hearing.loss.members = make([]completeStatus, len(m.config.Members.Validators))
 	m.config.Voter.RecordSilence(m.hearing.silence)
 }
@@ -46,7 +48,7 @@ func (m *Monitor) startHearing() {
 // ContinueHearing removes the silence of the start after a boundary, if previous has heard the others until now.
 // They have then learned the boundary at the same time, and can have decided nothing of the new configuration before.
 func (m *Monitor) ContinueHearing(now time.Time, previous *Monitor) {
-	lastGapEnd := max(previous.hearing.silence.End, previous.hearing.loss.period.End)
+	lastGapEnd := max(previous.hearing.silence.End, previous.hearing.loss.period.End, previous.hearing.missed.lag.End)
 	if now.Sub(previous.env.GetTime()) > maxStatusInterval || now.Sub(previous.contact.origin)-lastGapEnd <= silenceCatchUpTime {
 		return
 	}
@@ -88,6 +90,7 @@ func (m *Monitor) tickHearing(now time.Time) {
 	if m.detectSilence(now); !m.env.GetPermissions().CanVote {
 		m.config.Voter.RecordSilence(m.hearing.silence)
 	}
+	m.trackMissedCheckpoints(now)
 	if m.config.Voter.UpdateCatchUp() || now.Sub(m.contact.origin)-m.hearing.silence.End > silenceCatchUpTime {
 		m.config.Voter.ReleaseDecisions()
 	}
@@ -99,6 +102,7 @@ func (m *Monitor) recordHearing(now time.Time, from protocol.ValidatorIndex, hea
 	}
 	m.detectSilence(now)
 	m.recordCompleteness(now, from, header)
+	m.hearing.missed.claimedNumbers[from] = header.HighestCertificate
 	state, member, elapsed := &m.hearing, &m.freshness.members[from], now.Sub(m.contact.origin)
 	sentAt, previousArrival := elapsed, state.arrivalTimes[from]
 	if member.anchorTime != 0 {
@@ -132,15 +136,4 @@ func (m *Monitor) EstimateFinalAge(epoch uint64) time.Duration {
 	// No payment precedes the opening of its epoch. A clock that is behind must not hide a short silence.
 	maxAge := max(now.Sub(time.UnixMilli(int64(openedMillis))), minEpochAge)
 	return min(max(now.Sub(m.contact.origin)-finalTime, 0), maxAge)
-}
-
-// MeasureSilenceAge returns the time since the start of the silence or the loss during which the next checkpoint can have formed, or 0 if there is none.
-func (m *Monitor) MeasureSilenceAge() (age time.Duration) {
-	elapsed := m.env.GetTime().Sub(m.contact.origin)
-	for _, period := range [...]snow.Silence{m.hearing.silence, m.hearing.loss.period} {
-		if period != (snow.Silence{}) && (elapsed-period.End <= silenceCatchUpTime || m.IsBehind()) {
-			age = max(age, elapsed-period.Start)
-		}
-	}
-	return age
 }

@@ -48,7 +48,7 @@ func TestCrashAfterStoringCheckpointHidesNoReversal(t *testing.T) {
 			n.runFor(20 * time.Second)
 
 			require.Nil(t, restarted.GetStatus().Conflict)
-			require.Equal(t, []finality.Finalized{{Payment: credit, Epoch: 5}}, finalized, "final payments of a validator without evidence")
+			require.Equal(t, []finality.Finalized{{Payment: credit, Epoch: 5, Age: 2 * time.Second}}, finalized, "final payments of a validator without evidence")
 		})
 	}
 }

@@ -81,3 +81,25 @@ func TestUndetectedLossDatesNoPaymentLater(t *testing.T) {
 	}
 	requireEarlyTimesUnderLoss(t, 0.7)
 }
+
+// KB2266. Validator 4 receives only statuses, as if it had missed a proposal and its requests were lost.
+func TestCheckpointsThatAValidatorCannotFetchCountAsMissed(t *testing.T) {
+	n := startTestNetwork(t, 5, 3)
+	n.runFor(4 * time.Second)
+	lagging := n.replicas[4]
+	require.Zero(t, lagging.reads.MeasureSilenceAge())
+	n.isLost = func(next delivery) bool {
+		return next.to == 4 && next.from != next.to && wire.Kind(next.payload[0]) != wire.KindStatus
+	}
+	n.submitPayment(0, n.createPayment(1, 350))
+	n.waitUntil("a lag of two checkpoints", func() bool { return n.replicas[0].header.Number >= lagging.header.Number+2 })
+	n.runFor(maxRefreshAge)
+	require.Greater(t, lagging.reads.MeasureSilenceAge(), time.Second, "age of the payments of the next checkpoint")
+
+	n.isLost = nil
+	n.waitUntil("the end of the lag", func() bool { return lagging.header.Number == n.replicas[0].header.Number })
+	n.waitForCheckpoint(4, lagging.header.Number+1)
+	require.Greater(t, lagging.reads.MeasureSilenceAge(), time.Second, "age of the payments of the epoch that was frozen")
+	n.runFor(6 * time.Second)
+	require.Zero(t, lagging.reads.MeasureSilenceAge())
+}
