@@ -24,12 +24,12 @@ type RefusedError struct {
 	// Code is that of the Decline that preceded the refusal, such as insufficient_funds, or empty.
 	Code string
 
-	hintSuffix string
+	clockSuffix string
 }
 
 // Error implements error.
 func (e *RefusedError) Error() string {
-	return fmt.Sprintf("payment %s is refused: %s%s", e.PaymentID, cmp.Or(e.Code, e.Reason.String()), e.hintSuffix)
+	return fmt.Sprintf("payment %s is refused: %s%s", e.PaymentID, cmp.Or(e.Code, e.Reason.String()), e.clockSuffix)
 }
 
 // CodeConfirmationRequired is the Code of a DeclinedError that WalletConfig.ConfirmUnpaid can prevent.

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -32,18 +31,6 @@ type Decline struct {
 // isVoidable reports whether code is a decline that a void with payment.AuthorityUnpayable makes irrevocable.
 func isVoidable(code string) bool {
 	return code == "insufficient_funds" || code == "deposit_too_small" || code == "amount_too_large"
-}
-
-// describeCreationRecords returns the suffix of an error after s.decline. It computes the addresses, because a gateway could name its own.
-func (s *submission) describeCreationRecords() string {
-	if s.decline.Code != "deposit_too_small" || s.signed.Payee.IsRecord() {
-		return ""
-	}
-	records := fmt.Sprintf("the creation record %s of a new payee", payment.ComputeCreationRecord(s.signed.Payee))
-	if s.signed.Kind == payment.KindLock || s.signed.Kind == payment.KindCapture {
-		records = fmt.Sprintf("the creation record %s of a new register, or to %s", payment.ComputeCreationRecord(s.signed.GetRegister()), records)
-	}
-	return "; if the network has no free accounts left, first pay the minimum first deposit to " + records
 }
 
 // pollNotices looks the payment up at the gateway of the latest request until a notice is due or ctx ends. A gateway has one lookup at a time.

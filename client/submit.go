@@ -214,9 +214,9 @@ func (s *submission) getError() error {
 	case isVerified:
 		refusal := &RefusedError{PaymentID: s.id, Reason: s.result.Reason}
 		if s.result.Reason == payment.ReasonExpired && (s.decline == nil || !s.signed.IsOfReserve()) {
-			refusal.hintSuffix = s.client.checks.describeClock()
+			refusal.clockSuffix = s.client.checks.describeClock()
 		} else if s.decline != nil {
-			refusal.Code, refusal.hintSuffix = s.decline.Code, s.describeCreationRecords()
+			refusal.Code = s.decline.Code
 		}
 		return refusal
 	case errors.Is(s.cause, payment.ErrInvalidSignature):
@@ -231,7 +231,7 @@ func (s *submission) newUnknownError(cause error) error {
 		cause = fmt.Errorf("%w; a gateway claims that %w", cause, errBehindGap)
 	}
 	if s.decline != nil {
-		cause = fmt.Errorf("a gateway claims %s, and the refusal is not verified: %w%s", s.decline.Code, cause, s.describeCreationRecords())
+		cause = fmt.Errorf("a gateway claims %s, and the refusal is not verified: %w", s.decline.Code, cause)
 	}
 	if suffix := s.client.checks.describeClock(); suffix != "" {
 		cause = fmt.Errorf("%w%s", cause, suffix)

@@ -40,7 +40,6 @@ func TestReserveVectors(t *testing.T) {
 		"network_id": reserveNetwork, "owner_seed": Hash{1}, "operator_seed": Hash{2}, "replacement_seed": Hash{3}, "payee_replacement_seed": Hash{4},
 		"reserve": testReserve, "address": address, "deadline_register": ComputeRegisterAddress(address, DeadlineRegister),
 		"endorsement": voucher.Endorsement, "voucher": voucher, "voucher_with_small_order_key": smallOrder, "payments": payments, "voids": voids,
-		"creation_record_of_owner":   ComputeCreationRecord(testReserve.Owner),
 		"signer_record_of_account_5": ComputeKeyRecord(RecordSigner, testReserve.Owner, 5, replacementKey.GetPublicKey()),
 	}, "", "  ")
 	require.NoError(t, err)

@@ -25,7 +25,7 @@ import (
 type genesisFlags struct {
 	balancesPath, outputPath, time, minFirstDeposit string
 	expectedSupply, expectedAccountCount            string
-	peakRate, wireVersion, freeAccountCount         int
+	peakRate, wireVersion                           int
 }
 
 type genesisOutput struct {
@@ -70,8 +70,6 @@ func newGenesisCommand() *cobra.Command {
 	create.Flags().StringVar(&flags.outputPath, "output", "genesis.json", "path of the genesis file")
 	create.Flags().StringVar(&flags.time, "time", "", "time of the genesis in RFC 3339, not in the future (default: now)")
 	create.Flags().StringVar(&flags.minFirstDeposit, "min-first-deposit", "1.00", "smallest amount that creates an account, which every validator then stores for ever")
-	create.Flags().IntVar(&flags.freeAccountCount, "free-account-count", 0,
-		fmt.Sprintf("accounts that payments can create before each further one costs the minimum first deposit (default: %d)", genesis.DefaultFreeAccountCount))
 	create.Flags().IntVar(&flags.peakRate, "peak-rate", genesis.DefaultPeakRate, "payments per second at peak load, which sets the batch size limit")
 	create.Flags().IntVar(&flags.wireVersion, "wire-version", 0, "wire version at which the network starts, which all of its genesis files must share (default: the highest, or 9 with --time)")
 	group := &cobra.Command{Use: "genesis", Short: "Create the genesis of a new network"}
@@ -89,7 +87,6 @@ func (f genesisFlags) parseOptions() (options genesis.Options, err error) {
 	if options.MinFirstDeposit, err = payment.ParseAmount(f.minFirstDeposit); err != nil {
 		return options, fmt.Errorf("--min-first-deposit: %w", err)
 	}
-	options.FreeAccountCount = f.freeAccountCount
 	genesisTime := time.Now().Truncate(time.Second)
 	if options.WireVersion = f.wireVersion; f.wireVersion != 0 && !wire.GetSupportedVersions().Contains(f.wireVersion) {
 		return options, fmt.Errorf("--wire-version is %d, and this binary supports %s", f.wireVersion, wire.GetSupportedVersions())

@@ -51,10 +51,6 @@ func (s *Server) chooseDecline(reply *gateway.Reply) *problem {
 	if reply.Overload != gateway.OverloadNone {
 		return s.chooseRejection().problem
 	}
-	if reply.MissingRecord != nil {
-		return newProblem(http.StatusUnprocessableEntity, string(reply.Decline),
-			"the payment would create an account, and the network has no free ones left: first pay min_first_deposit to its creation record %s, which keeps that amount", reply.MissingRecord)
-	}
 	return newDeclineProblem(reply.Decline)
 }
 

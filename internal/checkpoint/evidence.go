@@ -36,8 +36,6 @@ func GetLaneRules(members *membership.Configuration, applied *ledger.Header, gra
 		MaxBatchRecords:   maxBatchRecords,
 		AllowsSecretVoids: !applied.IsVersion2() || epochOffset == 0 && applied.UpgradeNumber == applied.Number,
 		ReleasesNeedTime:  members.ProtocolVersion >= wire.Version10,
-
-		LimitsFreeAccounts: members.ProtocolVersion >= wire.Version10,
 	}
 }
 

@@ -36,10 +36,7 @@ type watchResult struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	return newFixtureWithGenesis(t, createGenesis(t, walletCount))
-}
-
-func newFixtureWithGenesis(t *testing.T, network *genesis.Genesis) *fixture {
+	network := createGenesis(t, walletCount)
 	f := &fixture{
 		state: ledger.NewState(network, ledger.NewTestWalletAccounts(walletCount)),
 		final: map[payment.ID]uint64{}, outcomes: map[payment.ID]payment.Outcome{}, history: map[payment.Coin]Finalized{},

@@ -96,8 +96,8 @@ func (g *VoidGuard) canMissCredit(void *lane.Void, target *lane.Payment, epoch, 
 // listCreditedAccounts returns the accounts whose credits can make target payable.
 func (g *VoidGuard) listCreditedAccounts(target *lane.Payment) []accountRef {
 	accounts := []accountRef{g.tracker.resolvePayer(target)}
-	if required, isRequired := g.tracker.findRequiredAccount(target); isRequired {
-		accounts = append(accounts, required)
+	if payee := g.tracker.resolvePayee(target); payee.index == lane.NoIndex && !g.tracker.rules.CanCreateAccount(target.Amount) {
+		accounts = append(accounts, payee)
 	}
 	return accounts
 }
@@ -167,15 +167,11 @@ func (c *creditSet) addPayee(entry *lane.Payment) {
 }
 
 // IsUnpayable reports whether the payment's coin is unspent, or for a ranged one that its request is unsettled,
-// and the final payments do not fund it, do not allow its deposit, or have not created a record that it needs (R27).
+// and the final payments do not fund it or do not allow its deposit.
 func (t *Tracker) IsUnpayable(spend *lane.Payment) bool {
 	violations := t.CheckPayment(spend)
 	if spend.IsRanged() {
 		violations &^= accounting.CoinSpent
 	}
-	if violations.HasAny(accounting.CoinSpent | accounting.RequestSettled) {
-		return false
-	}
-	_, lacksRecord := t.FindMissingCreationRecord(spend)
-	return lacksRecord || violations.HasAny(accounting.InsufficientFunds|accounting.DepositTooSmall)
+	return !violations.HasAny(accounting.CoinSpent|accounting.RequestSettled) && violations.HasAny(accounting.InsufficientFunds|accounting.DepositTooSmall)
 }

@@ -38,8 +38,8 @@ func (g *VoidGuard) NewVoidCheck(p *params.Parameters, audit *Audit, isLocked fu
 // PermitsVoid reports whether the target of a void lacks more than the locked credits can stand for. The snapshot must apply the void's entry.
 func (c *VoidCheck) PermitsVoid(void *lane.Void, entry *lane.Payment) bool {
 	t, target := c.guard.tracker, lane.NewVoidTarget(&void.Void)
-	payer := t.resolvePayer(target)
-	if required, isRequired := t.findRequiredAccount(target); isRequired && !c.hasEarlierDeposit(target, required) && !c.canCreditsReach(required, t.rules.MinFirstDeposit) {
+	payer, payee := t.resolvePayer(target), t.resolvePayee(target)
+	if payee.index == lane.NoIndex && !t.rules.CanCreateAccount(target.Amount) && !c.hasEarlierDeposit(target) && !c.canCreditsReach(payee, t.rules.MinFirstDeposit) {
 		return true
 	}
 	position, _ := c.audit.getApplied().findPosition(entry)
@@ -51,23 +51,23 @@ func (c *VoidCheck) PermitsVoid(void *lane.Void, entry *lane.Payment) bool {
 // CanCreditsOppose reports whether the locked credits can make PermitsVoid false for some proposal. It needs no audit.
 func (c *VoidCheck) CanCreditsOppose(void *lane.Void) bool {
 	t, target := c.guard.tracker, lane.NewVoidTarget(&void.Void)
-	if required, isRequired := t.findRequiredAccount(target); isRequired {
-		return c.canCreditsReach(required, t.rules.MinFirstDeposit)
+	payer, payee := t.resolvePayer(target), t.resolvePayee(target)
+	if payee.index == lane.NoIndex && !t.rules.CanCreateAccount(target.Amount) {
+		return c.canCreditsReach(payee, t.rules.MinFirstDeposit)
 	}
-	payer := t.resolvePayer(target)
 	applied, _ := t.getApplied(payer)
 	return c.canCreditsReach(payer, max(target.Amount, applied.Balance+1)-applied.Balance)
 }
 
-// hasEarlierDeposit reports whether the snapshot applies an earlier payment of the target's payer to account.
-func (c *VoidCheck) hasEarlierDeposit(target *lane.Payment, account accountRef) bool {
+// hasEarlierDeposit reports whether the snapshot applies an earlier payment of the target's payer to its payee.
+func (c *VoidCheck) hasEarlierDeposit(target *lane.Payment) bool {
 	if c.firstSequences == nil {
 		c.firstSequences = map[[2]payment.Address]uint64{}
 		for _, applied := range slices.Backward(c.audit.getApplied().payments) {
 			c.firstSequences[[2]payment.Address{applied.Payer, applied.Payee}] = applied.Sequence
 		}
 	}
-	sequence, isFound := c.firstSequences[[2]payment.Address{target.Payer, *account.key}]
+	sequence, isFound := c.firstSequences[[2]payment.Address{target.Payer, target.Payee}]
 	return isFound && sequence < target.Sequence
 }
 

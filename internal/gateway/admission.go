@@ -67,7 +67,7 @@ func checkPayable(tracker *finality.Tracker, candidate *lane.Payment, reservedAm
 	if payer.CheckDebit(candidate.Sequence, candidate.Amount).HasAny(accounting.InsufficientFunds) {
 		return DeclineInsufficientFunds
 	}
-	if _, lacksRecord := tracker.FindMissingCreationRecord(candidate); lacksRecord || !tracker.IsDepositAllowed(candidate) {
+	if !tracker.IsDepositAllowed(candidate) {
 		return DeclineDepositTooSmall
 	}
 	return ""
@@ -154,21 +154,9 @@ func (g *Gateway) reservePayment(candidate *lane.Payment) {
 func (g *Gateway) confirmDecline(requestedAt time.Time, candidate *lane.Payment, decline Decline) Decline {
 	isCurrent := g.config.IsAccountCurrent
 	if decline == DeclineOverloaded || isCurrent(requestedAt, candidate.Payer) && (decline != DeclineDepositTooSmall || isCurrent(requestedAt, candidate.Payee)) {
-		if record := g.findDeclinedRecord(candidate, decline); record == nil || isCurrent(requestedAt, *record) {
-			return decline
-		}
+		return decline
 	}
 	return DeclineNotReady
-}
-
-// findDeclinedRecord returns the missing creation record that is a cause of decline, or nil (R27).
-func (g *Gateway) findDeclinedRecord(candidate *lane.Payment, decline Decline) *payment.Address {
-	if decline == DeclineDepositTooSmall {
-		if record, isMissing := g.config.Tracker.FindMissingCreationRecord(candidate); isMissing {
-			return &record
-		}
-	}
-	return nil
 }
 
 // getNextSequence returns the payer's first coin that has no entry and that this gateway has not forwarded.

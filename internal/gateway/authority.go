@@ -52,7 +52,7 @@ func (g *Gateway) checkAuthority(candidate *lane.Payment) Decline {
 	switch err := g.getOpenRules().CheckAuthority(candidate, g.config.Ledger); {
 	case errors.Is(err, lane.ErrWrongSigner):
 		return DeclineWrongSigner
-	case errors.Is(err, lane.ErrKeyRecordDenied):
+	case err != nil:
 		return DeclineKeyRecordDenied
 	case candidate.Kind == payment.KindRelease && (isForbidden || errors.Is(g.checkEntry(candidate), lane.ErrReserveLocked)):
 		return DeclineReserveLocked

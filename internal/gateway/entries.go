@@ -7,7 +7,6 @@ import (
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/snow"
-	"voltra.dev/voltra/internal/wire"
 )
 
 func (g *Gateway) listEntries(candidate *lane.Payment) []snow.Entry {
@@ -67,8 +66,6 @@ func (g *Gateway) getOpenRules() lane.Rules {
 	return lane.Rules{
 		TimeMillis: header.TimeMillis, TimeFloorMillis: header.GetTimeFloorMillis(1), AccountCount: header.AccountCount, AllowsSecretVoids: !header.IsVersion2(),
 		ReleasesNeedTime: true, // A gateway can decline more than a batch must.
-
-		LimitsFreeAccounts: g.config.Members.ProtocolVersion >= wire.Version10,
 	}
 }
 
@@ -84,6 +81,5 @@ func (g *Gateway) canApply(candidate *lane.Payment) bool {
 	if candidate.IsRanged() && (chain.IsNextCoinHeld && candidate.Sequence == chain.NextSequence || g.chains.IsSettledEarlier(chain, candidate)) {
 		return false
 	}
-	return chain.CanEnter(candidate) && g.config.Tracker.IsDepositAllowed(candidate) && g.checkEntry(candidate) == nil && g.checkAuthority(candidate) == "" &&
-		g.getOpenRules().CheckCreation(candidate, g.config.Ledger) == nil
+	return chain.CanEnter(candidate) && g.config.Tracker.IsDepositAllowed(candidate) && g.checkEntry(candidate) == nil && g.checkAuthority(candidate) == ""
 }

@@ -111,10 +111,9 @@ func (g *Gateway) declinePayment(tracked *trackedPayment, decline Decline, overl
 	if isAtLimit {
 		g.controller.RecordDecline()
 	}
-	missingRecord := g.findDeclinedRecord(tracked.candidate, decline)
 	tracked.removeRequests(func(waiting *request) bool {
 		if !waiting.isObservation {
-			g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.candidate.ID}, Decline: decline, MissingRecord: missingRecord, Overload: overload, IsAtLimit: isAtLimit})
+			g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.candidate.ID}, Decline: decline, Overload: overload, IsAtLimit: isAtLimit})
 		}
 		return !waiting.isObservation
 	})

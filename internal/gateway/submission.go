@@ -58,8 +58,6 @@ type Reply struct {
 	// IsAbandoned tells a follow-up that the gateway no longer forwards the payment or its void.
 	IsAbandoned bool
 	Decline     Decline
-	// MissingRecord is nil, or the creation record whose absence has caused DeclineDepositTooSmall (R27).
-	MissingRecord *payment.Address
 	// Overload is the cause of a DeclineOverloaded by the admission limit.
 	Overload Overload
 	// IsAtLimit tells that payments which are not blocked fill that limit, so the decline says something about the next payment too.

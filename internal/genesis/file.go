@@ -86,7 +86,6 @@ type genesisJSON struct {
 	TermEpochs            int                           `json:"term_epochs"`
 	ImageInterval         int                           `json:"image_interval"`
 	MinFirstDeposit       uint64                        `json:"min_first_deposit,string"`
-	FreeAccountCount      int                           `json:"free_account_count,omitempty"`
 	Accounts              accountsJSON                  `json:"accounts"`
 	Validators            []Validator                   `json:"validators"`
 }
@@ -101,7 +100,7 @@ func (g *Genesis) MarshalJSON() ([]byte, error) {
 		Version: version, WireVersion: wireVersion, NetworkID: hexBytes(g.NetworkID), TimeMillis: g.TimeMillis,
 		Parameters: g.Parameters, AttestationThresholds: g.AttestationThresholds,
 		LaneCount: g.LaneCount, MaxBatchPayments: g.MaxBatchPayments, MaxEpochBatches: g.MaxEpochBatches,
-		TermEpochs: g.TermEpochs, ImageInterval: g.ImageInterval, MinFirstDeposit: g.MinFirstDeposit, FreeAccountCount: g.FreeAccountCount,
+		TermEpochs: g.TermEpochs, ImageInterval: g.ImageInterval, MinFirstDeposit: g.MinFirstDeposit,
 		Accounts:   accountsJSON{g.Accounts.Count, g.Accounts.TotalSupply, g.Accounts.FileHash},
 		Validators: g.Validators,
 	})
@@ -132,7 +131,7 @@ func Decode(encoded []byte) (*Genesis, error) {
 		WireVersion: cmp.Or(file.WireVersion, wire.Version9), TimeMillis: file.TimeMillis, Validators: file.Validators,
 		Parameters: file.Parameters, AttestationThresholds: file.AttestationThresholds,
 		LaneCount: file.LaneCount, MaxBatchPayments: file.MaxBatchPayments, MaxEpochBatches: file.MaxEpochBatches,
-		TermEpochs: file.TermEpochs, ImageInterval: file.ImageInterval, MinFirstDeposit: file.MinFirstDeposit, FreeAccountCount: file.FreeAccountCount,
+		TermEpochs: file.TermEpochs, ImageInterval: file.ImageInterval, MinFirstDeposit: file.MinFirstDeposit,
 		Accounts: Accounts{file.Accounts.Count, file.Accounts.TotalSupply, file.Accounts.FileHash},
 	}
 	if err := g.Validate(); err != nil {

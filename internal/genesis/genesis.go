@@ -22,8 +22,6 @@ const (
 	MaxTotalSupply = math.MaxInt64
 	// MaxAccountCount is the largest number of opening accounts.
 	MaxAccountCount = 1 << 30
-	// DefaultFreeAccountCount exceeds the 40 million wallets of the design, and takes 4 GiB of a validator's memory.
-	DefaultFreeAccountCount = 1 << 26
 	// DefaultPeakRate is the default of Options.PeakRate.
 	DefaultPeakRate = 15000
 
@@ -51,12 +49,6 @@ type Genesis struct {
 	MinFirstDeposit       uint64 // smallest amount that creates an account
 	Accounts              Accounts
 	WireVersion           int // of configuration 0
-	FreeAccountCount      int // 0 selects DefaultFreeAccountCount, and is not part of NetworkID
-}
-
-// GetFreeAccountCount returns how many accounts payments can create before each further one needs a creation record (R27).
-func (g *Genesis) GetFreeAccountCount() int {
-	return selectDefault(g.FreeAccountCount, DefaultFreeAccountCount)
 }
 
 // Accounts commits to the opening accounts.
@@ -72,15 +64,14 @@ func (a Accounts) AreTestWallets() bool { return a.FileHash == [32]byte{} }
 
 // Options are the choices behind a new genesis. A zero field selects its default.
 type Options struct {
-	Validators       []Validator
-	TimeMillis       uint64
-	PeakRate         int    // payments per second; default 15,000
-	LaneCount        int    // default GetDefaultLaneCount; reduced to the validator count
-	TermEpochs       int    // default 32
-	ImageInterval    int    // default 128
-	MinFirstDeposit  uint64 // default 1
-	WireVersion      int    // default: the highest of this build
-	FreeAccountCount int    // default DefaultFreeAccountCount
+	Validators      []Validator
+	TimeMillis      uint64
+	PeakRate        int    // payments per second; default 15,000
+	LaneCount       int    // default GetDefaultLaneCount; reduced to the validator count
+	TermEpochs      int    // default 32
+	ImageInterval   int    // default 128
+	MinFirstDeposit uint64 // default 1
+	WireVersion     int    // default: the highest of this build
 }
 
 // NewWithTestWallets returns a genesis whose accounts are the first walletCount test wallets. It derives no key.
@@ -112,7 +103,6 @@ func New(options Options, accounts Accounts) (*Genesis, error) {
 		ImageInterval:         selectDefault(options.ImageInterval, defaultImageInterval),
 		MinFirstDeposit:       selectDefault(options.MinFirstDeposit, 1),
 		Accounts:              accounts,
-		FreeAccountCount:      options.FreeAccountCount,
 		WireVersion:           selectDefault(options.WireVersion, int(wire.GetSupportedVersions().Max)),
 	}
 	if err := g.Validate(); err != nil {
@@ -163,10 +153,7 @@ func (g *Genesis) computeNetworkID() payment.NetworkID {
 	}
 	input = appendIntegers(input, g.LaneCount, g.MaxBatchPayments, g.MaxEpochBatches, g.TermEpochs, g.ImageInterval)
 	input = appendIntegers(input, g.MinFirstDeposit, uint64(g.Accounts.Count), g.Accounts.TotalSupply)
-	if input = append(input, g.Accounts.FileHash[:]...); g.FreeAccountCount != 0 {
-		input = appendIntegers(input, g.FreeAccountCount)
-	}
-	return sha256.Sum256(input)
+	return sha256.Sum256(append(input, g.Accounts.FileHash[:]...))
 }
 
 func appendIntegers[T int | uint64](buffer []byte, values ...T) []byte {
@@ -204,7 +191,6 @@ func (g *Genesis) Validate() error {
 		{"term_epochs", int64(g.TermEpochs), 1, math.MaxInt32},
 		{"image_interval", int64(g.ImageInterval), 1, math.MaxInt32},
 		{"wire_version", int64(g.WireVersion), wire.Version9, math.MaxUint8},
-		{"free_account_count", int64(g.FreeAccountCount), 0, MaxAccountCount},
 		{"account count", int64(g.Accounts.Count), 0, MaxAccountCount},
 		{"attestation threshold count", int64(len(g.AttestationThresholds)), 1, int64(validatorCount)},
 	}
@@ -223,8 +209,6 @@ func (g *Genesis) Validate() error {
 		return fmt.Errorf("faulty validators meet attestation_thresholds with probability 2^%.1f, expected at most 2^-%d", failureLog2, params.SecurityBits)
 	case g.MinFirstDeposit == 0:
 		return fmt.Errorf("min_first_deposit is 0, expected at least 1")
-	case g.FreeAccountCount != 0 && g.WireVersion < wire.Version10:
-		return fmt.Errorf("free_account_count needs wire_version %d or higher, but that is %d", wire.Version10, g.WireVersion)
 	case g.Accounts.TotalSupply > MaxTotalSupply:
 		return fmt.Errorf("total_supply is %d, expected at most %d", g.Accounts.TotalSupply, uint64(MaxTotalSupply))
 	case g.Accounts.AreTestWallets() && g.Accounts.TotalSupply != uint64(g.Accounts.Count)*TestWalletBalance:

@@ -6,13 +6,10 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// Authorities gives the key records and creation records of the snapshots up to the applied one (R26, R27). It is safe for concurrent use.
+// Authorities gives the key records of the snapshots up to the applied one (R26). It is safe for concurrent use.
 // accountCount selects a snapshot. An index is NoIndex or that of the account.
 type Authorities interface {
 	KeySource
-	IndexSource
-	// HasFreeAccounts reports whether a payment can create an account without a creation record (R27).
-	HasFreeAccounts(accountCount uint32) bool
 	// IsSigner reports whether key signs for account.
 	IsSigner(account *payment.Address, index uint32, key *payment.Address, accountCount uint32) bool
 	// CanCreateKeyRecord reports whether the payer of spend can create the key record that is its payee.
@@ -25,7 +22,7 @@ var (
 	ErrKeyRecordDenied = errors.New("the payee is a key record that exists, or that the payer cannot create")
 )
 
-// CheckAuthority returns why R26 or R27 keeps a payment that is not a void out of the batches of the rules' epoch.
+// CheckAuthority returns why R26 keeps a payment that is not a void out of the batches of the rules' epoch.
 // It denies every key record while AllowsSecretVoids holds, because those have no effect.
 func (r Rules) CheckAuthority(spend *Payment, authorities Authorities) error {
 	account, index, signer := &spend.Payer, spend.PayerIndex, &spend.Payer
@@ -38,7 +35,7 @@ func (r Rules) CheckAuthority(spend *Payment, authorities Authorities) error {
 	if recordType, _ := spend.Payee.ParseKeyRecord(); recordType != 0 && (r.AllowsSecretVoids || !authorities.CanCreateKeyRecord(spend, r.AccountCount)) {
 		return ErrKeyRecordDenied
 	}
-	return r.CheckCreation(spend, authorities)
+	return nil
 }
 
 // CheckVoidAuthority is CheckAuthority for a void. Each void needs a signature of the payer's signer, or a proof of one.
@@ -51,7 +48,7 @@ func (r Rules) CheckVoidAuthority(void *payment.Void, authorities Authorities) e
 	return nil
 }
 
-// checkBatchAuthority applies R26 and R27 to every entry. A batch from before the upgrade can pay any address.
+// checkBatchAuthority applies R26 to every entry. A batch from before the upgrade can pay any address.
 func (r Rules) checkBatchAuthority(batch *Batch, authorities Authorities) error {
 	for index := range batch.Payments {
 		if packed := &batch.Payments[index]; !packed.IsVoid() {

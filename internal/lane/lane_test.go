@@ -29,10 +29,6 @@ func (payerKeySource) IsSigner(account *payment.Address, _ uint32, key *payment.
 
 func (payerKeySource) CanCreateKeyRecord(*Payment, uint32) bool { return false }
 
-func (payerKeySource) FindIndex(*payment.Address) (uint32, bool) { return NoIndex, false }
-
-func (payerKeySource) HasFreeAccounts(uint32) bool { return true }
-
 func createPayment(sequence, expiresAt uint64) Payment {
 	signed, _ := testPayer.Sign(testNetwork, payment.Payment{
 		Payer: payerKeySource{}.GetKey(0), Sequence: sequence, Payee: payment.Address{9}, Amount: 5, ExpiresAt: expiresAt,

@@ -24,8 +24,6 @@ type Rules struct {
 	AllowsSecretVoids bool
 	// ReleasesNeedTime holds from wire version 10 on. Clocks that were ahead can have left the floor after the corrected time (R25).
 	ReleasesNeedTime bool
-	// LimitsFreeAccounts holds from wire version 10 on (R27).
-	LimitsFreeAccounts bool
 }
 
 // These errors are results of Rules.CheckEntry.

@@ -45,6 +45,7 @@ type Ledger interface {
 	// GetHeader, GetGovernance, GetKey and FindIndex are lock-free and safe from any goroutine.
 	GetHeader() *Header
 	GetGovernance() *governance.State
+	FindIndex(key *payment.Address) (uint32, bool)
 	lane.Authorities
 	// WasSigner reports whether key signs or has signed for account. It is safe from any goroutine.
 	WasSigner(account, key *payment.Address) bool

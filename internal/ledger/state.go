@@ -30,7 +30,6 @@ type State struct {
 	rules   accounting.Rules
 	// genesisWireVersion is that of configuration 0.
 	genesisWireVersion int
-	freeAccountCount   uint32
 	header             atomic.Pointer[Header]
 	created            createdKeys
 	// keyRecords also covers a pending commit.
@@ -89,7 +88,6 @@ func NewState(g *genesis.Genesis, opening *GenesisAccounts) *State {
 // newEmptyState returns a state with zeroed storage for accountCount accounts, and without a header.
 func newEmptyState(g *genesis.Genesis, opening *GenesisAccounts, accountCount uint32) *State {
 	s := &State{opening: opening, settled: &settledSet{}, rules: accounting.Rules{MinFirstDeposit: g.MinFirstDeposit}, genesisWireVersion: g.WireVersion}
-	s.freeAccountCount = uint32(g.GetFreeAccountCount())
 	s.governance.Store(&governanceSnapshot{state: governance.NewState(g)})
 	s.accounts.grow(divideRoundingUp(int(accountCount), accountsPerPage))
 	s.created.growArrays(int(accountCount - opening.CountAccounts()))
@@ -99,7 +97,7 @@ func newEmptyState(g *genesis.Genesis, opening *GenesisAccounts, accountCount ui
 
 // Clone returns an independent copy. It must not be called between the start of Prepare and the end of Commit.
 func (s *State) Clone() *State {
-	clone := &State{opening: s.opening, settled: s.settled.cloneSet(), rules: s.rules, genesisWireVersion: s.genesisWireVersion, freeAccountCount: s.freeAccountCount}
+	clone := &State{opening: s.opening, settled: s.settled.cloneSet(), rules: s.rules, genesisWireVersion: s.genesisWireVersion}
 	clone.header.Store(s.GetHeader())
 	clone.governance.Store(s.governance.Load())
 	clone.accounts.copyFrom(&s.accounts)
@@ -125,11 +123,6 @@ func (s *State) FindIndex(key *payment.Address) (uint32, bool) {
 		return index, true
 	}
 	return lane.NoIndex, false
-}
-
-// HasFreeAccounts implements lane.Authorities.
-func (s *State) HasFreeAccounts(accountCount uint32) bool {
-	return accountCount < s.opening.CountAccounts()+s.freeAccountCount
 }
 
 // findPreparedIndex also finds the accounts that only a pending commit contains.

@@ -14,12 +14,12 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// startVersion9Network returns five validators of the previous release, whose genesis has one free account.
+// startVersion9Network returns five validators of the previous release.
 func startVersion9Network(t *testing.T) *supervisedNetwork {
 	t.Parallel()
 	n, realTime := &supervisedNetwork{testNetwork: newTestNetwork(t, 5)}, time.Now()
 	n.now = realTime.Add(testStartTime.Sub(realTime)) // stepWallClock needs a monotonic reading.
-	n.genesis.WireVersion, n.genesis.FreeAccountCount = wire.Version9, 1
+	n.genesis.WireVersion = wire.Version9
 	for index := range n.genesis.Validators {
 		n.genesis.Validators[index].PublicKey = keyring.DerivePublicKey(getTestSeed(membership.PeerID(index)))
 	}
@@ -80,15 +80,5 @@ func TestReleaseNeedsTheTimeFromTheBoundaryOfWireVersion10On(t *testing.T) {
 	n.requireOnlyLastEpochOfVersion9Applies(reserve.ComputeAddress(), func(sequence uint64) payment.Signed {
 		require.Less(t, n.hosts[0].config.Ledger.GetHeader().TimeMillis/1000, floorSeconds)
 		return owner.SignRelease(n.genesis.NetworkID, reserve, 1+sequence, floorSeconds, floorSeconds+3600, 200)
-	})
-}
-
-// KB740
-func TestAccountNeedsACreationRecordFromTheBoundaryOfWireVersion10On(t *testing.T) {
-	n, payer := startVersion9Network(t), getWalletKey(1)
-	n.packInOpenEpoch(n.signPayment(getWalletKey(2), payment.Address{9}, 10), 0)
-	n.runUntilCheckpoint(6)
-	n.requireOnlyLastEpochOfVersion9Applies(payer.GetAddress(), func(sequence uint64) payment.Signed {
-		return n.signPayment(payer, payment.Address{1, byte(sequence)}, 10)
 	})
 }

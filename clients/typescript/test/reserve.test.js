@@ -38,7 +38,6 @@ test("locks, captures, releases, registers and key records are the published one
   }
   assert.equal(await computeRegisterAddress(vectors.address, DEADLINE_REGISTER), vectors.deadline_register);
   assert.equal(await computeKeyRecord(KEY_RECORD_TYPES.signer, owner.address, 5, replacement.publicKey), vectors.signer_record_of_account_5);
-  assert.equal(await voltra.computeCreationRecord(owner.address), vectors.creation_record_of_owner);
 });
 
 test("a depot merges fares as the Go one does", async (context) => {

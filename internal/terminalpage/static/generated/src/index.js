@@ -1,6 +1,5 @@
 export { decodeAddress, encodeAddress } from "./address.js";
 export { Client } from "./client.js";
-export { computeCreationRecord } from "./creation_record.js";
 export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError, RefusedError, RepeatError, SaleMismatchError, TrustExpiredError, WalletDeclinedError } from "./errors.js";
 export { FareReader, VoucherRejectedError } from "./fare_reader.js";
 export { HistoryReplacedError } from "./history_follower.js";
@@ -13,7 +12,6 @@ export { RefundDeclinedError, describeRefund } from "./refund.js";
 export { RequestPaidError } from "./renewal.js";
 export { formatRequest, parseRequest } from "./request.js";
 export { ReserveError } from "./reserve/account.js";
-export { computeRegisterAddress } from "./reserve/payments.js";
 export { formatAmount, parseAmount } from "./values.js";
 export { createSecret, deriveReference } from "./void.js";
 export { computeReserveAddress, parseVoucher, signEndorsement, signVoucher } from "./voucher.js";
