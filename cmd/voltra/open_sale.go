@@ -31,35 +31,56 @@ type openSale struct {
 }
 
 const (
-	watchedSuffix = ".watched"
+	saleSuffix, watchedSuffix = ".sale", ".watched"
 	// After maxUnmarkedSaleAge the customer has left, and another device can have reported or refunded the payment.
 	maxUnmarkedSaleAge = 5 * time.Minute
 )
 
-// locateOpenSale finds the file REQUEST_ID.PAYMENT_ID.sale. fields is nil if the command has only the ID.
-func (f *clientFlags) locateOpenSale(session clientSession, id payment.ID, fields *payment.Payment) *openSale {
+// openSaleIndex holds the files REQUEST_ID.PAYMENT_ID.sale of one directory. An exact payment has its own ID in both places.
+type openSaleIndex struct {
+	directory                string // empty if the user has no configuration directory
+	byPaymentID, byRequestID map[string][]fs.DirEntry
+}
+
+func (f *clientFlags) indexOpenSales(session clientSession) *openSaleIndex {
 	statePath, err := f.getStatePath(session.network.GetID())
 	if err != nil {
-		return &openSale{}
+		return &openSaleIndex{}
 	}
-	directory, suffix, requestID := filepath.Dir(statePath), "."+id.String()+".sale", ""
-	if fields != nil {
-		requestID = fmt.Sprintf("%x", fields.ComputeRequestID())
-	}
-	open := &openSale{path: filepath.Join(directory, requestID+suffix)}
-	entries, _ := os.ReadDir(directory) // A directory that cannot be read has no sale to resume.
+	index := &openSaleIndex{directory: filepath.Dir(statePath), byPaymentID: map[string][]fs.DirEntry{}, byRequestID: map[string][]fs.DirEntry{}}
+	entries, _ := os.ReadDir(index.directory) // A directory that cannot be read has no sale to resume.
 	for _, entry := range entries {
-		name, isWatched := strings.CutSuffix(entry.Name(), watchedSuffix)
-		if prefix, isOwn := strings.CutSuffix(name, suffix); isOwn {
-			requestID, open = prefix, &openSale{path: filepath.Join(directory, entry.Name()), isStored: true, isWatched: isWatched}
-			info, err := entry.Info()
-			open.isOld = err != nil || time.Since(info.ModTime()).Abs() > maxUnmarkedSaleAge
+		ids, isSale := strings.CutSuffix(strings.TrimSuffix(entry.Name(), watchedSuffix), saleSuffix)
+		if requestID, paymentID, hasBoth := strings.Cut(ids, "."); isSale && hasBoth {
+			index.byPaymentID[paymentID], index.byRequestID[requestID] = append(index.byPaymentID[paymentID], entry), append(index.byRequestID[requestID], entry)
 		}
 	}
-	for _, entry := range entries {
-		// An exact payment has the request ID zero, and no other signatures.
-		if name := entry.Name(); strings.Trim(requestID, "0") != "" && strings.HasPrefix(name, requestID+".") && !strings.Contains(name, suffix) {
-			open.otherPaths = append(open.otherPaths, filepath.Join(directory, name))
+	return index
+}
+
+func (f *clientFlags) locateOpenSale(session clientSession, id payment.ID, fields *payment.Payment) *openSale {
+	return f.indexOpenSales(session).locateSale(id, fields)
+}
+
+// locateSale takes nil as fields if the command has only the ID.
+func (i *openSaleIndex) locateSale(id payment.ID, fields *payment.Payment) *openSale {
+	if i.directory == "" {
+		return &openSale{}
+	}
+	requestID := id.String()
+	if fields != nil && fields.IsRanged() {
+		requestID = fmt.Sprintf("%x", fields.ComputeRequestID())
+	}
+	open := &openSale{path: filepath.Join(i.directory, requestID+"."+id.String()+saleSuffix)}
+	for _, entry := range i.byPaymentID[id.String()] {
+		info, err := entry.Info()
+		open.path, open.isStored, open.isWatched = filepath.Join(i.directory, entry.Name()), true, strings.HasSuffix(entry.Name(), watchedSuffix)
+		open.isOld = err != nil || time.Since(info.ModTime()).Abs() > maxUnmarkedSaleAge
+		requestID, _, _ = strings.Cut(entry.Name(), ".")
+	}
+	for _, entry := range i.byRequestID[requestID] {
+		if path := filepath.Join(i.directory, entry.Name()); path != open.path {
+			open.otherPaths = append(open.otherPaths, path)
 		}
 	}
 	return open

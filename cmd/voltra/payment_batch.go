@@ -51,8 +51,9 @@ func newPaymentSubmitBatchCommand() *cobra.Command {
 				start := time.Now()
 				results := session.SubmitBatch(command.Context(), entries)
 				err = printBatchResults(command, entries, results, start)
+				openSales := flags.indexOpenSales(session)
 				for index, result := range results {
-					flags.locateOpenSale(session, result.PaymentID, &entries[index].Signed.Payment).recordResult(command, result.Result, result.Err)
+					openSales.locateSale(result.PaymentID, &entries[index].Signed.Payment).recordResult(command, result.Result, result.Err)
 				}
 				return err
 			})
