@@ -23,6 +23,7 @@ import (
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/receipt"
+	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/internal/storage/changefile"
 )
 
@@ -154,7 +155,11 @@ func WaitUntilAdmitted(ctx context.Context, configuration *config.Config, logger
 
 // loadStoredIdentity is LoadIdentity with the archive. needsAdmission means that only transport.join_urls can complete the identity.
 func loadStoredIdentity(configuration *config.Config, logger *slog.Logger) (identity *Identity, needsAdmission bool, err error) {
-	identity, err = LoadIdentity(configuration)
+	if identity, err = LoadIdentity(configuration); identity != nil { // Changes are stored before the store opens.
+		if err := storage.CheckNetwork(configuration.Storage.DataDirectory, identity.Genesis.NetworkID); err != nil {
+			return nil, false, err
+		}
+	}
 	// After the loss of all data directories, no peer knows of the admission.
 	if directory := configuration.Storage.ArchiveDirectory; errors.Is(err, errNotAdmitted) && directory != "" && identity.findSelfInArchive(directory, logger) {
 		err = nil

@@ -2,9 +2,11 @@ package node
 
 import (
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,7 +15,11 @@ import (
 
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/config"
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/keyfile"
 	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/storage"
+	"voltra.dev/voltra/internal/storage/storagetest"
 	"voltra.dev/voltra/internal/trust/trusttest"
 )
 
@@ -53,4 +59,21 @@ func TestJoinURLThatFailsAtTheStartIsAskedAgain(t *testing.T) {
 	t.Parallel()
 	history := learnChange(t, 1)
 	require.Eventually(t, func() bool { return history.GetLatest().Number == 1 }, time.Minute, 10*time.Millisecond)
+}
+
+// KB2245. The start fetches changes before it opens the store.
+func TestStartInTheDirectoryOfAnotherNetworkIsRefusedBeforeAnyWrite(t *testing.T) {
+	other, directory := storagetest.NewChain(t, storagetest.Options{ValidatorCount: 2, WalletCount: 1}, 0), t.TempDir()
+	options := other.GetOptions(nil)
+	options.Directory = filepath.Join(directory, "data")
+	storagetest.OpenStore(t, options)
+
+	seed := [32]byte{7}
+	network, err := genesis.NewWithTestWallets(genesis.Options{Validators: []genesis.Validator{NewDescriptor("north", "127.0.0.1:1", seed)}, TimeMillis: 1}, 1)
+	require.NoError(t, err)
+	configuration := &config.Config{KeyPath: filepath.Join(directory, "validator.key"), GenesisPath: filepath.Join(directory, "genesis.json")}
+	configuration.Storage.DataDirectory = options.Directory
+	require.NoError(t, errors.Join(keyfile.Write(configuration.KeyPath, seed), network.Save(configuration.GenesisPath)))
+	_, _, err = loadStoredIdentity(configuration, slog.New(slog.DiscardHandler))
+	require.ErrorIs(t, err, storage.ErrWrongIdentity)
 }

@@ -7,14 +7,15 @@ import (
 )
 
 // setFirstOperatorKey takes a seat of the genesis from its online voting key.
-// A later voting key follows a change of the operator key, which can have revoked FirstOperatorKey.
+// A later voting key or seat follows a change of the operator key or an expulsion, which can have revoked FirstOperatorKey.
 func (s *Supervisor) setFirstOperatorKey() {
 	state := s.config.Ledger.GetGovernance()
 	index := state.Current.FindIndex(s.config.Self)
 	if s.config.FirstOperatorKey == [32]byte{} || index < 0 || s.member == nil || !s.member.replica.isVoting() {
 		return
 	}
-	if seat := &state.Seats[index]; seat.IsControlledByVotingKey() && slices.Contains(s.config.Genesis.GetPublicKeys(), seat.PublicKey) {
+	seat := &state.Seats[index]
+	if seat.IsControlledByVotingKey() && slices.Index(s.config.Genesis.GetPublicKeys(), seat.PublicKey) == int(seat.SeatID) {
 		operation := governance.Operation{
 			Kind: governance.KindSetOperatorKey, SeatID: seat.SeatID, Counter: seat.Counter,
 			LastEpoch: s.config.Ledger.GetHeader().Number + pooledEpochCount, Body: s.config.FirstOperatorKey[:],

@@ -28,3 +28,15 @@ func TestLaterVotingKeyIgnoresTheFirstOperatorKey(t *testing.T) {
 	n.runUntilCheckpoint(n.hosts[0].config.Ledger.GetHeader().Number + 6)
 	require.True(t, n.hosts[0].config.Ledger.GetGovernance().FindSeat(oldKeyID).IsControlledByVotingKey())
 }
+
+// KB2244. The seat's first operator key can be the stolen one for which it was expelled.
+func TestGenesisKeyThatIsAdmittedAgainIgnoresTheFirstOperatorKey(t *testing.T) {
+	n := newSupervisedNetwork(t, 5)
+	n.runUntilCheckpoint(1)
+	host := &n.hosts[2]
+	host.config.FirstOperatorKey = getWalletKey(1).GetPublicKey()
+	state := host.config.Ledger.GetGovernance()
+	state.Seats[2].SeatID, state.NextSeatID = state.NextSeatID, state.NextSeatID+1 // Each admission has a new seat ID.
+	host.setFirstOperatorKey()
+	require.Empty(t, host.operations.selectForProposal())
+}

@@ -139,6 +139,14 @@ func readMetadata(fileSystem vfs.FS, directory string) (metadata, error) {
 	return decodeMetadata(encoded)
 }
 
+// CheckNetwork returns ErrWrongIdentity if directory is bound to another network. It precedes any write outside of a Store, and leaves all other faults to Open.
+func CheckNetwork(directory string, network payment.NetworkID) error {
+	if found, err := readMetadata(vfs.Default, directory); err == nil && !found.isFormatted() && found.network != network {
+		return describeFailure(directory, fmt.Errorf("%w: it has network %s, expected %s", ErrWrongIdentity, found.network, network))
+	}
+	return nil
+}
+
 func writeMetadata(fileSystem vfs.FS, directory string, written metadata) error {
 	return disk.WriteFile(fileSystem, fileSystem.PathJoin(directory, metadataName), written.encode())
 }

@@ -1,6 +1,6 @@
 # KB2242: a second `node init` claimed the control of an existing seat
 
-**Found** by a model, and shown on a validator process. On a rebuilt host, `node init` without `--join-url` created a new `seat.key`, and said that it controls the seat.
+**Found** by a model, and shown on a validator process, and by a model tester after an upgrade. On a rebuilt host, `node init` without `--join-url` created a new `seat.key`, and said that it controls the seat.
 If the restored voting key still controlled its seat, the validator did hand it to that key, which the manual calls useless. Otherwise the commands signed with it, and were refused.
 
 **Cause.** Nothing tied `first_operator_key` to the voting key that was created with it ([KB1443](kb1443-default-operator-key.md)).
