@@ -105,9 +105,26 @@ func (o *openSale) resumeOrBegin(command *cobra.Command, session clientSession, 
 	return sale.WithStart(start), nil
 }
 
+// submitPayment applies --timeout from its submission on. An old sale that is resumed loses isOld if this call makes its payment final.
+func (o *openSale) submitPayment(command *cobra.Command, session clientSession, signed *payment.Signed, sale client.Sale, isResumed bool) (client.Result, error) {
+	if o.isOld = o.isOld && isResumed; o.isOld {
+		start, err := requestSaleStart(command, session)
+		if err != nil {
+			return client.Result{}, &client.OutcomeUnknownError{PaymentID: signed.ComputeID(session.network.GetID()), Cause: err}
+		}
+		result, err := session.Submit(command.Context(), signed, sale.WithStart(start))
+		if o.isOld = errors.Is(err, client.ErrRepeat); !o.isOld {
+			return result, err
+		}
+	}
+	return session.Submit(command.Context(), signed, sale)
+}
+
 // reportOutcome is printOutcome. It then removes the file, unless the payment can still pay that sale.
 func (o *openSale) reportOutcome(command *cobra.Command, signed *payment.Signed, result client.Result, err error, start time.Time) error {
-	result.IsRepeat = result.IsRepeat || (o.isWatched || o.isOld) && err == nil
+	// Another command can have reported the signature that has paid a duplicate.
+	isDuplicate := o.isStored && !o.isCreated && result.Status == payment.StatusDuplicate
+	result.IsRepeat = result.IsRepeat || (o.isWatched || o.isOld || isDuplicate) && err == nil
 	defer o.recordResult(command, result, err)
 	return printOutcome(command, signed, result, err, start)
 }

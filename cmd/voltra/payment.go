@@ -60,7 +60,7 @@ func newPaymentSubmitCommand() *cobra.Command {
 					return err
 				}
 				start := time.Now()
-				result, err := session.Submit(command.Context(), &signed, expected) // The client applies --timeout from now on.
+				result, err := open.submitPayment(command, session, &signed, expected, saleStart.isNew)
 				return open.reportOutcome(command, &signed, result, err, start)
 			})
 		},

@@ -175,9 +175,8 @@ func selectStatementRow(rows []client.HistoryEntry, paymentID string) (payment.P
 	if paymentID == "" && len(rows) > 1 {
 		return payment.Payment{}, cli.NewUsageError("the statement has %d payments; select one with --payment", len(rows))
 	}
-	index := slices.IndexFunc(rows, func(row client.HistoryEntry) bool {
-		return paymentID == "" || strings.EqualFold(row.PaymentID.String(), paymentID)
-	})
+	id, parseError := parsePaymentID(paymentID)
+	index := slices.IndexFunc(rows, func(row client.HistoryEntry) bool { return paymentID == "" || parseError == nil && row.PaymentID == id })
 	if index < 0 {
 		return payment.Payment{}, cli.NewUsageError("--payment is %.70q, and none of the %d payments of the statement has that ID", paymentID, len(rows))
 	}

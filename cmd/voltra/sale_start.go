@@ -54,12 +54,17 @@ func resumeSale(command *cobra.Command, path string, sale client.Sale) (client.S
 	return sale.WithStart(start), nil
 }
 
-// fetchSaleStart begins a sale, and stores its start at path unless that is empty. It has its own timeout, because it takes about 5 s.
-func fetchSaleStart(command *cobra.Command, session clientSession, path string) (client.SaleStart, error) {
+// requestSaleStart has its own timeout, because it takes about 5 s.
+func requestSaleStart(command *cobra.Command, session clientSession) (client.SaleStart, error) {
 	timeout, _ := command.Flags().GetDuration("timeout")
 	ctx, cancel := context.WithTimeout(command.Context(), max(timeout, minSaleStartTimeout))
 	defer cancel()
-	start, err := session.BeginSale(ctx)
+	return session.BeginSale(ctx)
+}
+
+// fetchSaleStart begins a sale, and stores its start at path unless that is empty.
+func fetchSaleStart(command *cobra.Command, session clientSession, path string) (client.SaleStart, error) {
+	start, err := requestSaleStart(command, session)
 	if err == nil && path != "" {
 		err = writeJSONFile(path, start)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/devnet"
 	"voltra.dev/voltra/internal/genesis"
@@ -181,6 +182,28 @@ func TestPaidRequestEndsTheOpenSalesOfItsOtherSignatures(t *testing.T) {
 	require.Contains(t, submitSignature(1, cli.ExitVerificationFailed).stderr, "before this sale began")
 }
 
+// KB2301. A lookup has only the ID of the paying signature, so it ends no other one's sale.
+func TestDuplicateInAResumedSaleHasTheMarkOfARepeat(t *testing.T) {
+	t.Parallel()
+	f := startTillFixture(t, 0)
+	f.fields.Kind, f.fields.LastEpoch = payment.KindTransfer, 256
+	f.signNextPayment(0)
+	f.dropsSubmissions.Store(true)
+	f.requireTillExit(cli.ExitUnknown, "submit", "--new-sale", "--timeout", "1s")
+	f.dropsSubmissions.Store(false)
+	f.fields.Nonce++
+	f.finalizePayment(1, 0, f.fields)
+	require.Contains(t, f.requireTillExit(cli.ExitSuccess, "submit", "--new-sale", "--json").stdout, `"repeat": true`)
+}
+
+// KB2307
+func TestStatementRowIsSelectedByItsPrefixedID(t *testing.T) {
+	rows := []client.HistoryEntry{{PaymentID: payment.ID{1}, Amount: 1}, {PaymentID: payment.ID{2}, Amount: 2}}
+	fields, err := selectStatementRow(rows, "0x"+rows[1].PaymentID.String())
+	require.NoError(t, err)
+	require.EqualValues(t, 2, fields.Amount)
+}
+
 // refundLostSale refunds a sale whose submission had no outcome, on the device that has the network state at statePath.
 func (f *tillFixture) refundLostSale(statePath string) {
 	f.loseOutcome(0, "--new-sale")
@@ -202,11 +225,20 @@ func TestRefundEndsTheOpenSaleOfItsPayment(t *testing.T) {
 func TestSaleThatIsResumedLateHasTheMarkOfARepeat(t *testing.T) {
 	t.Parallel()
 	f := startTillFixture(t, 0)
+	resumeLate := func() string {
+		stored, err := filepath.Glob(f.getPath("*.sale"))
+		require.NoError(t, err)
+		require.NoError(t, os.Chtimes(stored[0], time.Time{}, time.Now().Add(-time.Hour)))
+		return f.requireTillExit(cli.ExitSuccess, "submit", "--new-sale", "--json").stdout
+	}
 	f.loseOutcome(0, "--new-sale")
-	stored, err := filepath.Glob(f.getPath("*.sale"))
-	require.NoError(t, err)
-	require.NoError(t, os.Chtimes(stored[0], time.Time{}, time.Now().Add(-time.Hour)))
-	require.Contains(t, f.requireTillExit(cli.ExitSuccess, "submit", "--new-sale", "--json").stdout, `"repeat": true`)
+	require.Contains(t, resumeLate(), `"repeat": true`)
+
+	f.signNextPayment(1)
+	f.dropsSubmissions.Store(true)
+	f.requireTillExit(cli.ExitUnknown, "submit", "--new-sale", "--timeout", "1s")
+	f.dropsSubmissions.Store(false)
+	require.NotContains(t, resumeLate(), "repeat", "the late submission has moved the money")
 }
 
 func TestSaleThatAnotherDeviceHasRefundedIsNotPaid(t *testing.T) {

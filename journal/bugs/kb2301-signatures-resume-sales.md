@@ -5,8 +5,8 @@ A customer's wallet signed one ranged request several times. The signatures behi
 
 **Cause.** `payment submit --new-sale` stored its start by payment ID, so the report of the paying signature ended only its own sale.
 
-**Fix.** The file's name has the request ID too, and a paid signature ends the open sales of all others. A lookup by an ID without a stored sale does not know the request, and ends none.
+**Fix.** The file's name has the request ID too, and a paid signature ends the open sales of all others. A lookup by an ID without a stored sale does not know the request, and ends none, so a `duplicate` in a resumed sale has the mark of a repeat.
 
 The first version listed the directory for each payment of a batch. A second model tester measured 40 s instead of 0.5 s for 4,000 payments beside 10,000 files, so a command now lists it once.
 
-**Test.** `TestPaidRequestEndsTheOpenSalesOfItsOtherSignatures`.
+**Tests.** `TestPaidRequestEndsTheOpenSalesOfItsOtherSignatures`, `TestDuplicateInAResumedSaleHasTheMarkOfARepeat`.
