@@ -119,3 +119,22 @@ func TestLostSaleBeyondTheRetentionIsNotRefunded(t *testing.T) {
 		require.Error(t, err, "the lost sale is refunded")
 	})
 }
+
+// KB2267. Without a receipt, only the slow archive can prove the sale.
+func TestRefundWithoutAReceiptWaitsForASlowArchive(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		refund, archive := f.newRefund(350, "a", 100), newFakeNetworkOf(f.members)
+		refund.Receipt = nil
+		archive.applyPayment(&refund.Sale)
+		slowArchive := routeRequests("/v1/outcomes", delayRequests(2200*time.Millisecond, archive.serveHonestly), f.serveHonestly)
+		requireRefund(t, f.openWallet(t, getWalletPath(t), f.serveHonestly, slowArchive), refund, false)
+	})
+}
+
+// KB2267. The header and its certificate take two answers.
+func TestSlowArchiveRefutesTheReceiptOfALostSale(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		slowArchive := routeRequests("/v1/checkpoints/", delayRequests(2100*time.Millisecond, newFakeNetworkOf(f.members).serveHonestly), f.serveHonestly)
+		requireRefundError(t, f.openWallet(t, getWalletPath(t), f.serveHonestly, slowArchive), f.newRefund(350, "a", 100), "has replaced checkpoint")
+	})
+}

@@ -7,7 +7,7 @@
 **Fix. Invariant: each call that can send a refund first asks for the outcome of its sale.** A receipt or an earlier refund counts only if more gateways claim to have forgotten that outcome than that there is none.
 A receipt does not count if a gateway proves another checkpoint with its number. Only the Go SDK has a wallet with refunds.
 
-**Cost.** One round trip for each refund, two for an old sale, and up to 4 s more beside a silent gateway. Without a connection a new refund is declined with `sale_unverified`, instead of signed with an unknown outcome.
+**Cost.** One round trip for each refund, and [half of the timeout](kb2267-slow-archive-and-old-sales.md) for an old sale beside a silent gateway. Without a connection a new refund is declined with `sale_unverified`, instead of signed with an unknown outcome.
 With two gateways, one that lies can decline the refund of an old sale.
 
 ## What remains
