@@ -34,6 +34,7 @@ type receiver struct {
 	limits       [classCount]rateLimit
 	states       []inboundState
 	now          time.Duration
+	backlog      backlogLimiter
 	occupancy    float64
 	arrivalNanos int64 // of the first datagram of batch
 	packetIndex  int   // of the current packet in the last read
@@ -60,7 +61,7 @@ func (r *receiver) run() {
 			}
 			r.now = r.getUptime()
 			r.occupancy, _ = r.inbox.measureOccupancy()
-			r.handlePackets(packets)
+			r.handleRead(time.Now(), packets, r.socket.getArrivalNanos())
 			packetCount += len(packets)
 			isDrained = len(packets) < readBatchSize
 		}

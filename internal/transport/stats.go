@@ -30,7 +30,7 @@ type Stats struct {
 	SendDropCount uint64 `json:"send_drop_count"`
 	// SendErrorCount counts datagrams that the socket or the link emulation had no capacity or route for.
 	SendErrorCount uint64 `json:"send_error_count"`
-	// ReceiveDropCount counts messages that were dropped because the consumer of Receive was slow.
+	// ReceiveDropCount counts messages that were dropped because the consumer of Receive was slow, and the datagrams of a standing backlog.
 	ReceiveDropCount   uint64 `json:"receive_drop_count"`
 	RateLimitDropCount uint64 `json:"rate_limit_drop_count"`
 	// InvalidPacketCount counts packets that were malformed, forged, replayed or of an unknown session.
