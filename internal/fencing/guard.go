@@ -34,6 +34,8 @@ type Config struct {
 	Owner string
 	// RetryInterval is the least time between two attempts of one request.
 	RetryInterval time.Duration
+	// GetWireVersion returns the active wire version.
+	GetWireVersion func() int
 	// ObserveRequest receives the duration and the result of each request to Register.
 	ObserveRequest func(operation string, duration time.Duration, err error)
 }
@@ -165,6 +167,9 @@ func (g *Guard) SyncRecords() error {
 func (g *Guard) writeSuccessor(current state) (value string, isWritten bool, err error) {
 	next := current
 	next.Sequence, next.Owner = current.Sequence+1, g.config.Owner
+	if g.config.GetWireVersion() >= wire.Version10 {
+		next.Version = wire10StateVersion
+	}
 	// A log that is behind or stale gets no stamp, so the register goes on naming the disk that has the votes.
 	if storedNumber := g.GetStoredNumber(); storedNumber >= g.firstStampNumber {
 		g.logHash.Write([]byte(next.encode()))

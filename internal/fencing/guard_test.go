@@ -24,6 +24,7 @@ type memoryRegister struct {
 	appliesAtTimeout bool
 	delayedWrites    []func()
 	processCount     int
+	wireVersion      int
 }
 
 func newMemoryRegister() *memoryRegister {
@@ -90,7 +91,8 @@ type testProcess struct {
 
 func (r *memoryRegister) newProcess(log *memoryLog) testProcess {
 	r.processCount++
-	return testProcess{NewGuard(Config{Register: r, Owner: fmt.Sprint(r.processCount), ObserveRequest: func(string, time.Duration, error) {}}), log}
+	return testProcess{NewGuard(Config{Register: r, Owner: fmt.Sprint(r.processCount), ObserveRequest: func(string, time.Duration, error) {},
+		GetWireVersion: func() int { return r.wireVersion }}), log}
 }
 
 func (r *memoryRegister) acquireFor(p testProcess) (uint64, error) {
@@ -175,6 +177,26 @@ func TestProcessResumesAfterAnAmbiguousTimeout(t *testing.T) {
 		}
 		require.NoError(t, process.ConfirmOwnership())
 	}
+}
+
+// KB2322. The release with wire version 9 acquires only a value of version 1.
+func TestRegisterRejectsTheEarlierReleaseFromTheActivationOn(t *testing.T) {
+	register := newMemoryRegister()
+	register.wireVersion = wire.Version10 - 1
+	process := register.startProcess(t, &memoryLog{}, 0)
+	require.NoError(t, process.logVote(1, 'x'))
+	require.Contains(t, register.value, `"version":1,`)
+	earlierDisk := process.log.copyDisk()
+
+	register.wireVersion = wire.Version10
+	require.NoError(t, process.logVote(2, 'x'))
+	require.Contains(t, register.value, `"version":2,`)
+	restarted := register.startProcess(t, process.log.copyDisk(), 0)
+
+	register.wireVersion = wire.Version10 - 1 // A standby has not yet learned of the activation.
+	register.startProcess(t, earlierDisk, protocol.LiveEpochCount)
+	require.Contains(t, register.value, `"version":2,`)
+	require.ErrorIs(t, restarted.ConfirmOwnership(), ErrFenced)
 }
 
 func TestDamagedRegisterStopsRunningAndNewProcesses(t *testing.T) {

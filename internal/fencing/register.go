@@ -11,7 +11,11 @@ import (
 	"fmt"
 )
 
-const stateVersion = 1
+// The versions of state have the same fields. A release before wire version 10 rejects the second, and so fences no process that it could not replace.
+const (
+	initialStateVersion = 1
+	wire10StateVersion  = 2
+)
 
 // Errors of a register. Only ErrUnreachable is temporary.
 var (
@@ -59,14 +63,14 @@ func decodeState(value string) (decoded state, err error) {
 	if value == "" {
 		return state{}, ErrMissing
 	}
-	if json.Unmarshal([]byte(value), &decoded) != nil || decoded.Version != stateVersion || decoded.encode() != value {
-		return state{}, fmt.Errorf("%w (the value is %.200q, expected version %d)", ErrInvalidValue, value, stateVersion)
+	if json.Unmarshal([]byte(value), &decoded) != nil || decoded.Version < initialStateVersion || decoded.Version > wire10StateVersion || decoded.encode() != value {
+		return state{}, fmt.Errorf("%w (the value is %.200q, expected version %d or %d)", ErrInvalidValue, value, initialStateVersion, wire10StateVersion)
 	}
 	return decoded, nil
 }
 
 // NewInitialValue returns the value of a new register and its ID. The first process to acquire it needs a data directory with that ID.
 func NewInitialValue() (value, registerID string) {
-	initial := state{Version: stateVersion, ID: rand.Text()}
+	initial := state{Version: initialStateVersion, ID: rand.Text()}
 	return initial.encode(), initial.ID
 }

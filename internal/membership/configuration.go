@@ -112,6 +112,15 @@ func (c *Configuration) GetPublicKeys() [][32]byte {
 	return keys
 }
 
+// ListSeatIDs returns the sorted seat IDs of the validators with indexes. Messages for operators name these, because the commands take them.
+func ListSeatIDs[Index int | protocol.ValidatorIndex](members *Configuration, indexes []Index) (seatIDs []SeatID) {
+	for _, index := range indexes {
+		seatIDs = append(seatIDs, members.Validators[index].SeatID)
+	}
+	slices.Sort(seatIDs)
+	return seatIDs
+}
+
 // FindIndex returns the validator index of peerID, or -1 if that is no member.
 func (c *Configuration) FindIndex(peerID PeerID) int {
 	for index := range c.Validators {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"time"
 
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/membership"
@@ -29,6 +31,7 @@ func serveUntilAdmitted(ctx context.Context, options Options, identity *Identity
 		return err
 	}
 	defer stopServers()
+	go n.health.watchJoinURLs(ctx, options.Config.Transport.JoinURLs)
 	return identity.pollAdmission(ctx, options.Config, options.Logger, n.health.recordAdmissionWait)
 }
 
@@ -38,4 +41,37 @@ func (h *health) recordAdmissionWait(cause error) {
 		diagnosis = api.Diagnosis{Fault: api.FaultValidator, Code: "joining", Message: fmt.Sprintf("this validator asks transport.join_urls for its admission: %v", cause)}
 	}
 	h.admissionWait.Store(&diagnosis)
+}
+
+// watchJoinURLs keeps h.hasOnlyStalledJoinURLs current until ctx ends.
+func (h *health) watchJoinURLs(ctx context.Context, urls []string) {
+	for {
+		h.hasOnlyStalledJoinURLs.Store(areJoinURLsStalled(ctx, urls))
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(joinInterval):
+		}
+	}
+}
+
+// areJoinURLsStalled reports whether some of urls have a status, and none of those has a recent checkpoint.
+func areJoinURLsStalled(ctx context.Context, urls []string) (isStalled bool) {
+	for _, url := range urls {
+		status, err := api.FetchStatus(ctx, &http.Client{Timeout: joinTimeout}, url)
+		if err == nil && status.CheckpointAgeMillis <= maxCheckpointAge.Milliseconds() {
+			return false
+		}
+		isStalled = isStalled || err == nil
+	}
+	return isStalled
+}
+
+// diagnoseAdmissionWait replaces "observing" if the join URLs need not know of an admission, as validators that have left before it.
+func (h *health) diagnoseAdmissionWait(diagnosis api.Diagnosis) api.Diagnosis {
+	if diagnosis.Fault != api.FaultNone || !h.hasOnlyStalledJoinURLs.Load() {
+		return diagnosis
+	}
+	return api.Diagnosis{Fault: api.FaultValidator, Code: "joining", Message: fmt.Sprintf(
+		"none of transport.join_urls has applied a checkpoint for %s, so this validator can have a seat that they do not know; add the URL of a member that votes", maxCheckpointAge)}
 }

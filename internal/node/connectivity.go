@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/api"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/transport"
 )
@@ -100,10 +101,12 @@ func diagnoseConnectivity(status *api.Status, quorum int) (diagnosis api.Diagnos
 }
 
 // describeConnectivity returns the fault margin and everything that is degraded, as a suffix for a diagnosis.
-func describeConnectivity(paths *api.Connectivity) string {
+func describeConnectivity(members *membership.Configuration, paths *api.Connectivity) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "; the fault margin is %d", paths.FaultMargin)
-	addPeers := func(description string, peers api.PeerSet) { text.WriteString(describePeers(description, peers)) }
+	addPeers := func(description string, peers api.PeerSet) {
+		text.WriteString(describePeers(members, description, peers))
+	}
 	addPeers("missing peers", paths.Missing)
 	addPeers(disconnectedDescription, paths.Disconnected)
 	addPeers("peers that are reached only through others", paths.Relayed)
@@ -118,22 +121,22 @@ func describeConnectivity(paths *api.Connectivity) string {
 }
 
 // describeAlternates names the peers that answer only at another address than that of their seat, as a suffix for a diagnosis.
-func describeAlternates(paths []transport.PathReport) string {
+func describeAlternates(members *membership.Configuration, paths []transport.PathReport) string {
 	var peers api.PeerSet
 	for index, path := range paths {
 		if path.AlternateAddress != "" {
 			peers.AddPeer(index)
 		}
 	}
-	return describePeers("peers that have moved without 'voltra validator set-address'", peers)
+	return describePeers(members, "peers that have moved without 'voltra validator set-address'", peers)
 }
 
-// describePeers returns a clause that starts with a semicolon, or nothing for an empty set.
-func describePeers(description string, peers api.PeerSet) string {
+// describePeers returns a clause with the seat IDs of peers that starts with a semicolon, or nothing for an empty set.
+func describePeers(members *membership.Configuration, description string, peers api.PeerSet) string {
 	if peers.Count == 0 {
 		return ""
 	}
-	text := fmt.Sprintf("; %s: %s", description, strings.ReplaceAll(strings.Trim(fmt.Sprint(peers.Indexes), "[]"), " ", ", "))
+	text := fmt.Sprintf("; %s: %s", description, strings.ReplaceAll(strings.Trim(fmt.Sprint(membership.ListSeatIDs(members, peers.Indexes)), "[]"), " ", ", "))
 	if peers.Count > len(peers.Indexes) {
 		text += fmt.Sprintf(" and %d more", peers.Count-len(peers.Indexes))
 	}

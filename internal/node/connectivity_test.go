@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/api"
+	"voltra.dev/voltra/internal/linksurvey"
 	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/transport"
 )
@@ -38,10 +39,18 @@ func TestDiagnosisNamesTheTrafficThatDoesNotPass(t *testing.T) {
 			status.Connectivity = assessConnectivity(report, 0, 7, func(int) bool { return test.isHeard })
 		})
 		require.Equal(t, test.code, status.Diagnosis.Code, test.text)
-		require.Contains(t, describeConnectivity(&status.Connectivity), test.text)
+		require.Contains(t, describeConnectivity(newTestConfiguration(0, 1, 2, 3, 4, 5, 6, 7, 8, 9), &status.Connectivity), test.text)
 	}
 	lagging := newDiagnosedStatus(func(status *api.Status) { status.HighestCertificate, status.Connectivity.LacksInboundTCP = 90, true })
 	require.Equal(t, "inbound_tcp_blocked", lagging.Diagnosis.Code)
+}
+
+// KB2321. Seat 0 has left, and seat 6 has the validator index 5.
+func TestMessagesNamePeersByTheirSeatIDs(t *testing.T) {
+	members, paths := newTestConfiguration(1, 2, 3, 4, 5, 6), []transport.PathReport{5: {AlternateAddress: "127.0.0.1:1"}}
+	require.Contains(t, describeConnectivity(members, &api.Connectivity{Missing: api.NewPeerSet([]int{0, 5})}), "missing peers: 1, 6;")
+	require.Contains(t, describeAlternates(members, paths), "set-address': 6")
+	require.Contains(t, buildStopCheck(&linksurvey.Result{Silent: []int{5}}, members, members.Parameters).Message, "no reply from peers: 6")
 }
 
 func TestDiagnosisNamesTheResultOfTheStreamCheck(t *testing.T) {
@@ -56,9 +65,9 @@ func TestDiagnosisNamesTheResultOfTheStreamCheck(t *testing.T) {
 
 func TestDiagnosisNamesACappedSendBuffer(t *testing.T) {
 	report := transport.Report{ReceiveBufferBytes: transport.SocketBufferBytes, SendBufferBytes: 212992}
-	require.Contains(t, describeConnectivity(new(assessConnectivity(report, 0, 7, nil))), "send buffer at 212992 bytes")
+	require.Contains(t, describeConnectivity(nil, new(assessConnectivity(report, 0, 7, nil))), "send buffer at 212992 bytes")
 	report.SendBufferBytes = transport.SocketBufferBytes
-	require.NotContains(t, describeConnectivity(new(assessConnectivity(report, 0, 7, nil))), "buffer")
+	require.NotContains(t, describeConnectivity(nil, new(assessConnectivity(report, 0, 7, nil))), "buffer")
 }
 
 func TestFaultMarginDiscountsValidatorsThatDoNotVote(t *testing.T) {

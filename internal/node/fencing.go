@@ -41,6 +41,7 @@ func (n *node) openGuard() (closeRegister func(), err error) {
 	n.guard.SetConfig(fencing.Config{
 		Register: register, Owner: fmt.Sprintf("%s/%d/%s", hostname, os.Getpid(), rand.Text()),
 		RetryInterval: registerRequestTimeout, ObserveRequest: n.observeRegisterRequest,
+		GetWireVersion: func() int { return n.Membership.GetLatest().ProtocolVersion },
 	})
 	return register.Close, nil
 }

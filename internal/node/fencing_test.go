@@ -113,7 +113,8 @@ func (v *fencedValidator) startOn(t *testing.T, directory string) (result startR
 	options.Directory, v.options.Config.Storage.DataDirectory = directory, directory
 	store, recovery := storagetest.OpenStore(t, options)
 	result.isStaleWithoutRegister = recovery.IsStale
-	v.guard = fencing.NewGuard(fencing.Config{Register: v.register, Owner: rand.Text(), ObserveRequest: v.observeRegisterRequest})
+	v.guard = fencing.NewGuard(fencing.Config{Register: v.register, Owner: rand.Text(), ObserveRequest: v.observeRegisterRequest,
+		GetWireVersion: func() int { return wire.Version10 }})
 	_, err := (&session{node: v.node, store: store}).acquireRegister(recovery)
 	require.NoError(t, err)
 	require.NoError(t, store.Close())

@@ -9,6 +9,7 @@ import (
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/archive"
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/governance"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/replica"
@@ -37,8 +38,8 @@ type health struct {
 	// getReport is set before the first call of getStatus.
 	getReport func() transport.Report
 	view      atomic.Pointer[memberView]
-	// pending is the configuration that the applied checkpoint has scheduled, or nil.
-	pending atomic.Pointer[membership.Configuration]
+	// governance is the state after the applied checkpoint, or nil.
+	governance atomic.Pointer[governance.State]
 
 	certificates atomic.Pointer[certificateStore] // nil until the API listens
 
@@ -47,7 +48,8 @@ type health struct {
 	// restoreFailure is the error of a restore from the archive, which is not repeated until the next start.
 	restoreFailure atomic.Pointer[error]
 	// admissionWait is the diagnosis of a node that has no peer ID yet, and otherwise nil.
-	admissionWait atomic.Pointer[api.Diagnosis]
+	admissionWait          atomic.Pointer[api.Diagnosis]
+	hasOnlyStalledJoinURLs atomic.Bool
 	// registerFailure is nil unless the fencing register is unreachable or has another owner.
 	registerFailure atomic.Pointer[error]
 	// missingVoteEpoch is that of the latest replica.Config.
@@ -184,7 +186,7 @@ func (h *health) getStatus(now time.Time) api.Status {
 	}
 	status.NetworkID, status.State, status.Checkpoint = h.identity.Genesis.NetworkID, current.State.String(), current.Checkpoint
 	if diagnosis := h.admissionWait.Load(); diagnosis != nil {
-		status.Diagnosis = *diagnosis
+		status.Diagnosis = h.diagnoseAdmissionWait(*diagnosis)
 		return status
 	}
 	for index := range view.members.Validators {
@@ -235,6 +237,6 @@ func (h *health) getStatus(now time.Time) api.Status {
 	if next := h.findScheduledChange(view); next != nil && !isStarting {
 		discountScheduledChange(&status.Connectivity, view.members, next, h.identity.Self, report.Paths)
 	}
-	status.Diagnosis.Message += describeConnectivity(&status.Connectivity) + describeAlternates(memberReport.Paths)
+	status.Diagnosis.Message += describeConnectivity(view.members, &status.Connectivity) + describeAlternates(view.members, memberReport.Paths)
 	return status
 }

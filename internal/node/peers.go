@@ -77,7 +77,7 @@ func (s *session) tickMembership(status *replica.Status) {
 	n, updates := s.node, &s.node.peers
 	drainChannel(n.operations, operationQueueLength, s.machine.AddOperation)
 	state, number, latest := s.state.GetGovernance(), s.state.GetHeader().Number, n.Membership.GetLatest()
-	n.health.pending.Store(state.Pending)
+	n.health.governance.Store(state)
 	// A boundary only removes peers that were retired before. That can wait, whereas the first messages of the new Replica cannot.
 	isDeferred := !status.IsObserver && number+1 == latest.FirstEpoch && updates.applied.Load().state != nil
 	if state != updates.applied.Load().state && !isDeferred {

@@ -12,12 +12,21 @@ import (
 
 // A scheduled change is irrevocable, and begins within a minute. So the fault margin and the stop check must hold for both configurations.
 
-// findScheduledChange returns the successor of the configuration of view, or nil.
+// findScheduledChange returns the successor of the configuration of view, or nil. Its Validators lack those that its wire version stops,
+// and its Parameters still count them.
 func (h *health) findScheduledChange(view *memberView) *membership.Configuration {
-	if next := h.pending.Load(); next != nil && next.Number == view.members.Number+1 {
-		return next
+	state := h.governance.Load()
+	if state == nil || state.Pending == nil || state.Pending.Number != view.members.Number+1 {
+		return nil
 	}
-	return nil
+	next := *state.Pending
+	if next.ProtocolVersion > view.members.ProtocolVersion {
+		next.Validators = slices.DeleteFunc(slices.Clone(next.Validators), func(validator membership.Validator) bool {
+			seat := state.FindSeat(validator.SeatID)
+			return seat != nil && int(seat.MaxVersion) < next.ProtocolVersion
+		})
+	}
+	return &next
 }
 
 // discountScheduledChange lowers the fault margin if next has fewer reachable members beyond its quorum than current. paths is indexed by peer ID.
@@ -41,7 +50,7 @@ func limitStopCheck(check api.StopCheck, result linksurvey.Result, view *memberV
 			result.ConnectedCount--
 		}
 	}
-	nextCheck := buildStopCheck(&result, next.Parameters)
+	nextCheck := buildStopCheck(&result, view.members, next.Parameters)
 	if !check.IsSafe || nextCheck.IsSafe {
 		return check
 	}

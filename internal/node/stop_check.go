@@ -6,6 +6,7 @@ import (
 
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/linksurvey"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
@@ -54,7 +55,7 @@ func (n *node) StartStopCheck() (done <-chan struct{}, getResult func() api.Stop
 	}
 	survey := view.surveyor.RequestSurvey()
 	return survey.Done, func() api.StopCheck {
-		check := buildStopCheck(&survey.Result, view.members.Parameters)
+		check := buildStopCheck(&survey.Result, view.members, view.members.Parameters)
 		if next := n.health.findScheduledChange(view); next != nil {
 			return limitStopCheck(check, survey.Result, view, next)
 		}
@@ -74,7 +75,8 @@ func (n *node) checkObserverStop() api.StopCheck {
 }
 
 // buildStopCheck permits a stop if at most FaultyCount validators are absent afterwards. A mere quorum would not keep the rounds running.
-func buildStopCheck(result *linksurvey.Result, parameters params.Parameters) api.StopCheck {
+// The indexes of result are those of surveyed.
+func buildStopCheck(result *linksurvey.Result, surveyed *membership.Configuration, parameters params.Parameters) api.StopCheck {
 	check := api.StopCheck{
 		ConnectedCount: result.ConnectedCount, RequiredCount: parameters.ValidatorCount - parameters.FaultyCount,
 		Silent: api.NewPeerSet(result.Silent), NotVoting: api.NewPeerSet(result.NotVoting), Disconnected: api.NewPeerSet(result.Disconnected),
@@ -84,7 +86,8 @@ func buildStopCheck(result *linksurvey.Result, parameters params.Parameters) api
 	}
 	check.IsSafe = check.ConnectedCount >= check.RequiredCount
 	check.Message = fmt.Sprintf("%d other validators vote and reach each other, and a stop needs %d", check.ConnectedCount, check.RequiredCount) +
-		describePeers("no reply from peers", check.Silent) + describePeers("peers that do not vote", check.NotVoting) + describePeers(disconnectedDescription, check.Disconnected)
+		describePeers(surveyed, "no reply from peers", check.Silent) + describePeers(surveyed, "peers that do not vote", check.NotVoting) +
+		describePeers(surveyed, disconnectedDescription, check.Disconnected)
 	if parameters.FaultyCount == 0 {
 		check.Message += "; a network of this size tolerates no faulty validator"
 	}

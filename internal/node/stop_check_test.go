@@ -36,7 +36,7 @@ func TestLinkNeedsAnsweredProbesAndARecentStatus(t *testing.T) {
 func TestStopLeavesAtMostAFifthAbsent(t *testing.T) {
 	for validatorCount, requiredCount := range map[int]int{4: 4, 5: 4, 20: 16, 2000: 1601} {
 		parameters := params.Parameters{ValidatorCount: validatorCount, FaultyCount: validatorCount / 5, SampleSize: min(validatorCount, 196)}
-		require.True(t, buildStopCheck(&linksurvey.Result{ConnectedCount: requiredCount}, parameters).IsSafe, validatorCount)
-		require.False(t, buildStopCheck(&linksurvey.Result{ConnectedCount: requiredCount - 1}, parameters).IsSafe, validatorCount)
+		require.True(t, buildStopCheck(&linksurvey.Result{ConnectedCount: requiredCount}, nil, parameters).IsSafe, validatorCount)
+		require.False(t, buildStopCheck(&linksurvey.Result{ConnectedCount: requiredCount - 1}, nil, parameters).IsSafe, validatorCount)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -224,5 +225,6 @@ func (m *Machine) CheckApprovals(proposal *checkpoint.Proposal) error {
 	if m.config.AwaitsOffline && isSkippable {
 		advice = "; start every validator, also on an empty directory, or vouch again with --skip-offline, which loses the payments that only offline ones hold"
 	}
-	return fmt.Errorf("it has lost votes, and validators %v, which can hold final payments, have not approved the proposal%s; see \"Stale disks\" in docs/operations.md", missing, advice)
+	return fmt.Errorf("it has lost votes, and validators %v, which can hold final payments, have not approved the proposal%s; see \"Stale disks\" in docs/operations.md",
+		membership.ListSeatIDs(m.config.Members, missing), advice)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -230,10 +231,10 @@ func (m *Machine) describeStaleTest() string {
 	}
 	description := fmt.Sprintf("the stale test has %d of %d replies that confirm the data directory", count, m.countStaleTestReplies())
 	if len(counts.missing) > 0 {
-		description += fmt.Sprintf("; silent or stale validators include %v", counts.missing)
+		description += fmt.Sprintf("; silent or stale validators include %v", membership.ListSeatIDs(m.config.Members, counts.missing))
 	}
 	if isLagging && len(counts.reserved) > 0 {
-		description += fmt.Sprintf("; validators that cannot exclude later votes of this one, as after an upgrade, a crash or a recovery, include %v", counts.reserved)
+		description += fmt.Sprintf("; validators that cannot exclude later votes of this one, as after an upgrade, a crash or a recovery, include %v", membership.ListSeatIDs(m.config.Members, counts.reserved))
 	}
 	if m.isCertificateOverdue(m.env.GetTime()) {
 		description += "; start the silent validators; if that does not help and this disk was never rolled back, stop this one and run 'voltra node vouch --disk-is-current'"
