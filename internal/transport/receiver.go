@@ -155,14 +155,17 @@ func (r *receiver) handleHandshakePacket(packet []byte, isRelayed bool) (isValid
 		r.counters.rateLimitDropCount.Add(1)
 		return true
 	}
+	event := handshakeEvent{remote: remote, packet: bytes.Clone(packet), isFresh: isFresh}
 	if packet[0] == packetInitiation {
 		state.highestTimestamp = max(state.highestTimestamp, getTimestamp(packet))
 		if !isRelayed {
-			r.recordSource(remote, r.socket.getSource(r.packetIndex))
+			source := r.socket.getSource(r.packetIndex)
+			r.recordSource(remote, source)
+			event.isFromConfiguredAddress = remote.isConfigured(r.socket.encodeAddress(source))
 		}
 	}
 	select {
-	case r.handshaker.events <- handshakeEvent{remote: remote, packet: bytes.Clone(packet), isFresh: isFresh}:
+	case r.handshaker.events <- event:
 	default:
 		r.counters.receiveDropCount.Add(1)
 	}
