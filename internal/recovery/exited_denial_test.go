@@ -34,6 +34,15 @@ func TestDenialOfAnExitedProcessEnds(t *testing.T) {
 	}
 }
 
+// KB2321
+func TestRecoveryNamesValidatorsByTheirSeatIDs(t *testing.T) {
+	f := newFixture(t, 5, Config{IsVouched: true, HasLostVotes: true})
+	f.members.Validators[4].SeatID = 9
+	require.ErrorContains(t, f.CheckApprovals(&checkpoint.Proposal{Epoch: deniedEpoch}), " 3 9], which can hold")
+	f.counts.missing = []protocol.ValidatorIndex{4}
+	require.Contains(t, f.describeStaleTest(), "include [9]")
+}
+
 // KB1441
 func TestAnnouncedExitEndsOnlyTheDenialOfAHost(t *testing.T) {
 	request := wire.NewMessage(checkpoint.KindApprovalRequest, deniedEpoch)

@@ -61,6 +61,9 @@ func newFixture(t *testing.T, validatorCount int, config Config) *fixture {
 		t: t, members: &membership.Configuration{Validators: make([]membership.Validator, validatorCount), Parameters: parameters},
 		now: time.UnixMilli(1_800_000_000_000), isFaulty: map[protocol.ValidatorIndex]bool{},
 	}
+	for index := range f.members.Validators {
+		f.members.Validators[index].SeatID = membership.SeatID(index)
+	}
 	f.applyCheckpoint(testStartNumber)
 	f.startMachine(config)
 	return f
