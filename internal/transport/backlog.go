@@ -42,6 +42,7 @@ func (r *receiver) handleRead(clockTime time.Time, packets [][]byte, arrivalNano
 		r.handlePackets(packets)
 		return
 	}
+	r.prober.discardTime.Store(int64(r.now))
 	for _, packet := range packets {
 		r.counters.receivedDatagrams.addMessage(len(packet))
 	}

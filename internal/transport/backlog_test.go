@@ -50,6 +50,20 @@ func TestStandingBacklogDelaysNoAnswerBeyondACheck(t *testing.T) {
 	}
 }
 
+// KB2320.
+func TestCheckDuringADiscardedBacklogFindsNoFailure(t *testing.T) {
+	f := newProbeFixture(5, limitProbes(DefaultDatagramBytes))
+	f.isPassed = limitProbes(0)
+	inbound := &backlogFixture{receiver: newReceiver(f.Transport)}
+	for f.now < time.Minute {
+		inbound.runFor(f.now+probeTickInterval-inbound.now, time.Millisecond/2)
+		f.runFor(probeTickInterval)
+		require.True(t, f.peers[1].isAnswering(), "at %v", f.now)
+	}
+	f.runFor(10 * time.Second)
+	require.False(t, f.peers[1].isAnswering(), "after the backlog")
+}
+
 func TestBacklogOfAPauseIsHandled(t *testing.T) {
 	f := newBacklogFixture(10 * time.Second)
 	delay, _ := f.runFor(5*time.Second, 20*time.Millisecond)

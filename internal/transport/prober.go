@@ -66,6 +66,8 @@ type prober struct {
 	// datagramCount is the number of received datagrams at the last tick, and arrivalTime the uptime of the last tick at which it rose.
 	datagramCount uint64
 	arrivalTime   atomic.Int64
+	// discardTime is the uptime at which the receiver has last discarded datagrams of a backlog.
+	discardTime atomic.Int64
 }
 
 func newProber(t *Transport) *prober {
@@ -228,6 +230,9 @@ func (p *prober) applySearch(now time.Duration, remote *peer) {
 	}
 	delete(p.active, remote.index)
 	isUnanswered, isLowered := search.passedBytes == 0, search.getDatagramBytes() < search.usedBytes
+	if isUnanswered && time.Duration(p.discardTime.Load()) > path.checkTime {
+		return // The backlog can have held the acknowledgments, and a route would only add to it.
+	}
 	if wasUnanswered := remote.isUnanswered.Swap(isUnanswered); isLowered || (isUnanswered && !wasUnanswered) {
 		peerCount := float64(len(p.peers) + checksPerDegradation)
 		if p.extraChecks.takeTokens(now, rateLimit{perSecond: peerCount / maxRaiseInterval.Seconds(), burst: peerCount}, checksPerDegradation) {

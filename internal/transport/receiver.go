@@ -178,9 +178,13 @@ func (r *receiver) handleDataPacket(packet []byte, isRelayed bool) (isValid bool
 		return false
 	}
 	found, isConfirmed := remote.findSession(getSessionID(packet))
-	if found == nil {
-		// The peer uses a session from before this process started, or missed the confirmation of the
-		// current one. The packet is unauthenticated, so the response is rate-limited and drops no session.
+	var frames []byte
+	if found != nil {
+		frames, isValid = found.openPacket(packet)
+	}
+	if !isValid && !isConfirmed {
+		// The peer uses a session from before this process started, missed the confirmation of the current one, or has the keys of
+		// an earlier response to the same initiation. The packet is unauthenticated, so the response is rate-limited and drops no session.
 		if state := &r.states[remote.index]; state.recoveries.takeTokens(r.now, recoveryLimit, 1) {
 			state.isRecovering = true
 			r.handshaker.requestHandshake(remote)
@@ -188,7 +192,6 @@ func (r *receiver) handleDataPacket(packet []byte, isRelayed bool) (isValid bool
 		}
 		return false
 	}
-	frames, isValid := found.openPacket(packet)
 	if !isValid {
 		return false
 	}

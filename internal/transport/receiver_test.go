@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -39,6 +41,24 @@ func openOfflineSessions(t testing.TB, initiator, responder *Transport) (initiat
 		t.Fatal(err)
 	}
 	return initiated, accepted
+}
+
+// KB2326. The responder has dropped the session of its first response, and then gets a copy of the initiation.
+func TestSessionOfARepeatedInitiationIsReplaced(t *testing.T) {
+	initiator, responder := createOfflineTransport(0, 2), createOfflineTransport(1, 2)
+	remote := &responder.peers[0]
+	_, earlier := openOfflineSessions(t, initiator, responder)
+	own, err := initiator.createInitiation(&initiator.peers[1], packetInitiation)
+	require.NoError(t, err)
+	event, progress := handshakeEvent{remote: remote, packet: own.packet, isFresh: true}, &responder.handshaker.progress[0]
+	responder.handshaker.answerInitiation(0, event, progress)
+	initiated, err := initiator.acceptResponse(&initiator.peers[1], own, progress.answered[0].response)
+	require.NoError(t, err)
+	remote.dropAlternates(&socketAddress{}, earlier)
+	responder.handshaker.answerInitiation(0, event, progress)
+
+	require.False(t, newReceiver(responder).handleDataPacket(initiated.sealPacket(make([]byte, dataHeaderBytes, 100), 0), false))
+	require.True(t, remote.isHandshakeRequested.Load(), "a new handshake is requested")
 }
 
 func TestReplayWindowMatchesSet(t *testing.T) {

@@ -22,10 +22,11 @@ const (
 	// minLossSampleCount is the least number of data packets from which a loss is computed, and the least loss in longLossWindow.
 	minLossSampleCount = 4
 
-	// Most silent peers have stopped, so the attempts for those whose searches do not arrive are limited.
+	// Most silent peers have stopped, so the attempts for those whose searches do not arrive are limited, most of all without an outage.
 	// The cause can be local, so each new route adds attempts.
-	silentAttemptsPerTick = 4
-	attemptsPerNewRoute   = 8
+	silentAttemptsPerTick       = 1
+	outageSilentAttemptsPerTick = 4
+	attemptsPerNewRoute         = 8
 )
 
 // searchArrival is a search in an envelope. Of its hops, only the sender of that envelope is authenticated.
@@ -122,7 +123,9 @@ func (r *router) getRouteAge(now time.Duration, state *routeState) time.Duration
 func (r *router) handleTick(now time.Duration) {
 	var neighbors hopList
 	budget, firstIndex := silentAttemptsPerTick+r.extraAttemptCount, r.cursor+1
-	r.extraAttemptCount = 0
+	if r.extraAttemptCount = 0; r.needsAlternates() {
+		budget += outageSilentAttemptsPerTick - silentAttemptsPerTick
+	}
 	for offset := range r.peers {
 		remote := &r.peers[(firstIndex+offset)%len(r.peers)]
 		if r.findPeer(remote.index) == nil || !remote.canRelay() {

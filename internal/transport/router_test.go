@@ -203,6 +203,35 @@ func TestStoppedValidatorsCostFewSearches(t *testing.T) {
 	require.Less(t, f.packetCount/runningCount/seconds, 150, "datagrams of one validator in a second")
 }
 
+// KB2320.
+func TestStoppedValidatorsCostFewerSearchesWithoutAnOutage(t *testing.T) {
+	const count, runningCount, seconds = 130, 104, 10
+	f := newRouterFixture(count, 1, func(from, to int) bool { return max(from, to) < runningCount })
+	f.editEnvelope = func(sender int, _ *controlPacket) bool { return sender < runningCount }
+	f.endOutage()
+	for range seconds * time.Second / probeTickInterval {
+		f.runTick()
+	}
+	require.Less(t, f.packetCount/runningCount/seconds, 50, "datagrams of one validator in a second")
+}
+
+func TestRoutesConnectEveryPairWithoutAnOutage(t *testing.T) {
+	for name, hasLink := range map[string]linkGraph{
+		"ring of cut links": cutRingLinks(130, 130),
+		"two cut fifths":    func(from, to int) bool { return from/26+to/26 != 1 },
+	} {
+		f := newRouterFixture(130, 1, hasLink)
+		f.endOutage()
+		require.Less(t, f.measureConnectionTime(130), 5*time.Second, name)
+	}
+}
+
+func (f *routerFixture) endOutage() {
+	for _, inbound := range f.receivers {
+		inbound.config.NeedsAlternates = func() bool { return false }
+	}
+}
+
 // runTraffic sends a packet from validator 0 to 1 in each of 3,000 ticks, and returns the ticks at which one was lost.
 func (f *routerFixture) runTraffic(isLost func(tick int) bool) (lostTicks []int) {
 	for tick := range 3000 {
