@@ -50,7 +50,7 @@ func TestSessionOfARepeatedInitiationIsReplaced(t *testing.T) {
 	_, earlier := openOfflineSessions(t, initiator, responder)
 	own, err := initiator.createInitiation(&initiator.peers[1], packetInitiation)
 	require.NoError(t, err)
-	event, progress := handshakeEvent{remote: remote, packet: own.packet, isFresh: true}, &responder.handshaker.progress[0]
+	event, progress := handshakeEvent{remote: remote, packet: own.packet, isFresh: true}, &handshakeProgress{}
 	responder.handshaker.answerInitiation(0, event, progress)
 	initiated, err := initiator.acceptResponse(&initiator.peers[1], own, progress.answered[0].response)
 	require.NoError(t, err)
