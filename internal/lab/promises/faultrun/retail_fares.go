@@ -60,6 +60,7 @@ func (c *rider) takeFares(round int) {
 	if c.index == 0 {
 		copied := client.ReserveFile{Path: file.Path + ".copy", Key: c.key}
 		c.requireSuccess(os.WriteFile(copied.Path, content, 0o600))
+		c.requireSuccess(copied.ConfirmMove()) // A copy signs nothing without this false statement.
 		overdraft := client.Fare{Type: client.FareSingle, Amount: busLimit, Voucher: hold.Voucher}
 		overdraft.Voucher.Voucher.Number, overdraft.Voucher.Voucher.Amount = uint16(60_000+round*payment.VouchersPerRegister), busLimit
 		c.key.SignVoucher(c.sdkNetwork.GetID(), &overdraft.Voucher.Voucher)
