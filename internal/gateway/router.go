@@ -73,8 +73,10 @@ type laneHealth struct {
 	lastBatch      int // router.batchCount at the lane's latest batch
 	batchTick      int // Gateway.tickCount at that batch
 	arrival        laneArrival
-	// isFull and isLagging are the latest arguments of SetLaneWindow.
+	// SetLaneWindow sets isFull and isLagging.
 	isFull, isLagging bool
+	// isWasteful is the result of snow.Voter.IsLaneWasteful at the latest SetLaneWindow.
+	isWasteful bool
 }
 
 // compareMarks puts lagging lanes last, and orders the others by the remaining time of their marks. That of a pause only breaks ties, because a slow lane still delivers.
@@ -126,8 +128,11 @@ func (g *Gateway) RecordImpairment(now time.Time, laneIndex int) {
 }
 
 // SetLaneWindow tells whether a lane has few credits left, and whether its unsettled entries are far more or far older than those of the others.
+// A wasteful lane counts as lagging too.
 func (g *Gateway) SetLaneWindow(laneIndex int, isFull, isLagging bool) {
-	g.router.lanes[laneIndex].isFull, g.router.lanes[laneIndex].isLagging = isFull, isLagging
+	health := &g.router.lanes[laneIndex]
+	health.isWasteful = g.config.Voter.IsLaneWasteful(laneIndex)
+	health.isFull, health.isLagging = isFull, isLagging || health.isWasteful
 }
 
 // areCreditsScarce reports whether over a third of the lanes are full. A second entry then takes the credit of another payment.
@@ -220,7 +225,7 @@ func (g *Gateway) chooseLane(now time.Time, candidate *lane.Payment, triedLanes 
 	}
 	for step := range g.router.lanes {
 		laneIndex := (sequencer + step) % len(g.router.lanes)
-		if triedLanes&(1<<laneIndex) == 0 && !g.router.isSilent(laneIndex) {
+		if triedLanes&(1<<laneIndex) == 0 && (!g.router.isSilent(laneIndex) || step == 0 && g.hasSequencerBacklog(candidate)) {
 			return laneIndex
 		}
 	}

@@ -15,9 +15,9 @@ import (
 // NoLane is the sequencer of a payer without live ranged entries.
 const NoLane = -1
 
-// maxScannedCoins is how far before and after the end of the run entries count. It exceeds the coins that a
+// MaxScannedCoins is how far before and after the end of the run entries count. It exceeds the coins that a
 // superseded batcher numbers before it learns of its successor, at about 1,000 payments a second of one payer.
-const maxScannedCoins = 256
+const MaxScannedCoins = 256
 
 // FindSequencer returns the lane that numbers a ranged payment, or NoLane if any lane can. An exact payment has none.
 func (c *Cache) FindSequencer(candidate *lane.Payment) int {
@@ -33,9 +33,9 @@ func (c *Cache) FindSequencer(candidate *lane.Payment) int {
 
 func (c *Cache) computeSequencer(chain *Chain, candidate *lane.Payment) int {
 	sequencer := NoLane
-	earlierCount := min(chain.NextSequence-chain.FinalSequence+chain.recentSpendCount, maxScannedCoins)
+	earlierCount := min(chain.NextSequence-chain.FinalSequence+chain.recentSpendCount, MaxScannedCoins)
 	c.coin = *candidate
-	for c.coin.Sequence = chain.NextSequence - earlierCount; c.coin.Sequence < chain.NextSequence+maxScannedCoins; c.coin.Sequence++ {
+	for c.coin.Sequence = chain.NextSequence - earlierCount; c.coin.Sequence < chain.NextSequence+MaxScannedCoins; c.coin.Sequence++ {
 		if c.entries = c.entryIndex.ListEntries(c.entries[:0], &c.coin); len(c.entries) == 0 && c.coin.Sequence >= chain.NextSequence {
 			break
 		}

@@ -1,15 +1,28 @@
 # KB1904: a busy payer does not recover from a pause
 
 **Found by** a model tester, on five processes with worldwide delays. Two paused for 3 s, while one payer sent 1,500 ranged payments/s. Up to 68% had no outcome, for 24 to over 74 s. Without the pause the p99 was 0.55 s.
-dce93572 has it too: 36% had no outcome, for 44 s, and it also showed at 500/s. **Open.** It is a form of [KB350](kb350-second-entry-holds-a-coin.md) that sustains itself.
+dce93572 has it too: 36% had no outcome, for 44 s, and it also showed at 500/s. It is a form of [KB350](kb350-second-entry-holds-a-coin.md) that sustains itself. **Mostly fixed.**
 
-**Cause,** by reading. The backlog waits in the sequencer's lane for longer than its timeout. The retry then takes the next lane, so two lanes number the same coins and only a checkpoint settles them. That wait is the next backlog.
+**Cause,** from simulated traces of the batches and forwards. Any one payment of the backlog that timed out changed the payer's sequencer, also one that had an entry already, and that retry went to two lanes.
+Two retries among 5,000 payments sufficed. Several lanes then numbered the same coins, and the wait for that conflict caused the next timeouts.
 
-| In the simulator, at 1,000/s | Seeds with over 1% of timeouts |
+**Fix** (`gateway/sequencer_backlog.go`). A payer has a backlog while its live run and its ranged payments at the gateway number at least 128. Its payments then get no second entry, and one without an entry returns to
+a running sequencer at eight further timeouts, and throughout a stall.
+A silent sequencer still runs while its statuses arrive: one gateway that got its full batches late had changed the role.
+
+| In the simulator | Seeds with over 1% late, from 10 s after the fault |
 |---|---|
-| With the windows of KB23 alone | 1 of 4 |
-| Gateways skip a lagging sequencer. Undone | 2 of 4 |
-| They do not | 2 of 7 |
-| Attempt, not kept: a payment waits up to 8 s for a sequencer without credits | 2 of 7 |
+| Before, a pause of 3 s at 2,000/s | 3 of 6 |
+| Earlier attempts at 1,000/s: skip a lagging sequencer; wait up to 8 s for one without credits | 2 of 4; 2 of 7 |
+| Attempt: a backlog is a lane that was full in the last 2 s, and an entry waits for 2 s | 1 of 10. With a pause of 10 s, 3 of 5 |
+| **The fix,** on seeds that no choice used: a pause of 3 s at 2,000/s; at 500/s; one of 10 s at 2,000/s | 0 of 5 each |
 
-**Expected failure.** `TestBusyRangedPayerRecoversFromAPauseOfTheQuorum`.
+That row precedes the rule for a silent sequencer, and had a further rule that was undone: one lane for every second entry of a payment with a sequencer.
+With it, seed 3 of `TestSlowHostsRecoverFromAPartition` had 1.02% late, mostly of frequent payers. Dropping blocked forwards outside the sequencer's lane, and sending payments behind a gap to the sequencer, changed nothing. The tester's processes were not run again.
+
+**Still open.** After an even partition of 10 validators for 5 s at 2,000/s, 1 of 8 seeds has 92% late. In a traced run, when the cut ends, a gateway that still suspects the sequencer forwards to the next lane, and both number the same coins.
+Contested coins then leave out the 7,000 entries behind them, and three checkpoints pass before those are final.
+
+**Cost.** A sequencer that censors a payer with a backlog delays those payments by about 4.5 s instead of 0.5 s, once. Entries that it keeps undecided wait for their checkpoint.
+
+**Tests.** `TestBusyRangedPayerRecoversFromAPauseOfTheQuorum`, `TestBacklogPostponesTheChangeOfACensoringSequencer`. Expected failure: `TestBusyRangedPayerRecoversFromAnEvenPartition`.

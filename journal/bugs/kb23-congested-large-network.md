@@ -169,6 +169,45 @@ In the tester's setup the kernel's groups give the slow hosts less of their core
 
 **Tests.** `TestSlowHostsRecoverFromAPartition` now allows all seeds 10 s. Expected failures: `TestSlowHostsAlwaysRecoverInThePromisedTime` with liars, and `TestOverloadOfCheckoutsKeepsTheGoodputOfSlowHosts`.
 
+## Liars after a cut
+
+Traces of the seeds with `mixed` liars showed two further loops. No message and no safety rule changes.
+
+| Measured | Bound |
+|---|---|
+| Each forward is repeated once, and liars pack both. The second entry gets no votes, but it costs every validator a verification and holds up the payer's next payment | Gateways avoid a lane in which over a fifth of the entries get no votes, and repeat no forward to it |
+| Batchers left the closing epoch once 13 of 20 had applied the checkpoint. Four of those lied, so batches stayed undecided for up to 3.4 s | The [late quorum](kb1900-late-quorum.md) omits f members while over f running ones are late |
+
+The table has the late payments with `mixed` liars. Seeds 51 and 55 took no part in the design, but they were among those that decided to keep the second bound.
+
+| Seeds | 3 | 31 | 32 | 35 | 38 | 51 | 55 |
+|---|---|---|---|---|---|---|---|
+| Before | 7.9% | 2.2% | 30.2% | 4.2% | 15.7% | 0.3% | 18.3% |
+| The first bound | 7.4% | 5.5% | 3.8% | 2.7% | 15.9% | 3.1% | 13.2% |
+| **Both** | 3.5% | 3.1% | 1.3% | 0.0% | 7.4% | 2.1% | 5.7% |
+| Both, and a rule of [KB1904](kb1904-busy-payer-after-a-pause.md) that was undone | 2.0% | 1.5% | 0.5% | 0.1% | 6.3% | 1.1% | 6.9% |
+
+**So the misses are smaller, and no fewer.** Of seeds 51 to 60, seven are in time before, with the first bound, and in the last row's variant. Seed 58 has over 50% late in all three.
+That variant also had seeds 51 to 55 in time with a silent fifth, after a cut and after a pause. With 130 validators, an early form of it had 0.4, 11.6 and 1.5% late for seeds 2, 3 and 4.
+
+**What remains.**
+
+- Seed 58, and seed 3 with 130 validators, have a p99 of 2.3 s before the cut. In seed 58 the quorum needs a host whose processor delay is 2 to 4 s then. After the cut it is 6 s behind with its requests, and the next checkpoint takes 18 s.
+- In seeds 3 and 38, half of the frequent payers' payments are late. Only a checkpoint settles their contested coins, and the checkpoints after the cut take 4 to 10 s.
+- With 130 validators, the rounds stay stalled, each lane holds its least window for about 8 s, and up to a third of those entries are duplicates.
+
+| Built, and not kept | Late payments |
+|---|---|
+| No second entries in a stall with saturated members; a window of 3 s in a stall; both. Those seeds with 130 validators | 0.5, 10.1, 3.7%; 0.8, 18.7, 0.4%; 0.3, 8.9, 1.2% |
+| In full lanes, a payment without a waiting request has the lowest priority and a retry every 8 s | 5.0, 2.8 and 12.2% there. No difference with 20 validators |
+| A wasteful lane is no sequencer | No difference beyond that between seeds |
+| The late quorum omits f members until it has them, for up to 6 s | The same, and liars with one slow host could prolong each epoch |
+| Checkpoints execute at the normal priority | 0.2 to 22.7% in five seeds |
+
+**Cost.** While over a fifth of up to 128 validators is slow to apply a checkpoint, the next one waits for up to 6 s.
+
+**Tests.** `TestLaneIsWastefulWhileOverAFifthOfItsEntriesAreSuspended`. `TestClosingEpochStaysOpenWhileTheQuorumIsLate` now expects the batchers to stay with f + 1 late members, and to leave with f.
+
 ## Cost without a fault
 
 Three alternating runs of `voltra-lab bench --validators 5 --rate 15000 --seconds 10 --warm-up 3s --timeout 5s`, on 32 idle cores, show no cost of the windows and the other fixes up to 56af4a96. Every payment was final.

@@ -70,4 +70,19 @@ It was not kept. It also failed four tests of `failover`, among them the tail la
 
 A second attempt held the admission limit in an overload while it was over twice its use. `sustained-processors` then had 95, 90 and 84% of a capacity of 7,298/s, against 84, 91 and 91% of 10,098/s without it, in one run each on a busy machine. Both failed.
 
+## A token bucket at the terminals
+
+**Not kept.** In the simulator, the first requests alone of 3,450 submissions/s take 0.96 of the one core, so only terminals that send less can help there.
+A model built a throttle that covers first requests and outlasts the last 429 by 10 s. Each verified payment earns a request, a small rate adds more, and new payments go first. These are the goodputs of seconds 10 to 20, with seed 1.
+
+| Variant | Processors, checkouts (810 pass) | Processors, plain (1,035 pass) | Shared links (198 pass) |
+|---|---|---|---|
+| None | 383 | 97 | 0 |
+| From two rejecting gateways; 0.5 further requests a second | **1,035** | 487 | 44 |
+| That, with 1.5 a second | Not run | **1,219** | 52 |
+| From three gateways; 1.2 a second, 1.1 for a payment, and an end after 32 successes in a row | **1,059** | 535 | Not run |
+
+The last variant, the only one that can follow a busy client, failed five tests of `failover`. Three lying gateways raised the latency of 16 payments to 5.3 s, and a backlog took 4.9 s instead of under 2 s.
+The result for plain submissions depends on the fixed rate times the number of terminals, which no terminal knows. A terminal with one payment at a time gains nothing, and the throttle did not cover the waits of tills.
+
 **Expected failures.** `TestOverloadOfCheckoutsKeepsTheGoodputOnSharedLinks`, `TestOverloadOfCheckoutsKeepsTheGoodputOfTheProcessors`, `TestOverloadOfSubmissionsKeepsTheGoodputOfTheProcessors`.
