@@ -50,6 +50,29 @@ func TestChangeThatOverAFifthShowIsAConflictAndIsNotStored(t *testing.T) {
 	require.Zero(t, n.hosts[0].history.GetLatest().Number)
 }
 
+// KB2243. Each holder of the change is repaired before the next one returns.
+func TestLostChangeOfOneValidatorAtATimeStopsNoOther(t *testing.T) {
+	n := returnWithLostChange(t, 1)
+	change := n.hosts[1].history.GetChange(1)
+	n.eraseHost(1)
+	n.runHostsFor(2 * recovery.StalledNetworkTimeout)
+	n.hosts[0].recordContradiction(3, change)
+	require.Nil(t, n.hosts[0].GetStatus().Conflict)
+}
+
+// The erased validator cannot tell the lost change from one that it has missed, and becomes its second holder.
+func TestErasedValidatorBesideALostChangeStopsNoOther(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2243", "conflict of a validator that has only run") {
+		return
+	}
+	n := returnWithLostChange(t, 1)
+	n.eraseHost(3)
+	n.hosts[3].verifyChange(1, n.hosts[1].history.GetChange(1).Encode())
+	n.drainHost(3)
+	n.runHostsFor(2 * recovery.StalledNetworkTimeout)
+	require.Nil(t, n.hosts[0].GetStatus().Conflict, "conflict of a validator that has only run")
+}
+
 // KB2243. A join URL has supplied the change to two validators.
 func TestStoredChangeOfAnotherHistoryIsAConflictAndIsNotPassedOn(t *testing.T) {
 	n := returnWithLostChange(t, 1)

@@ -190,6 +190,7 @@ func (s *Supervisor) HandleMessage(now time.Time, from membership.PeerID, messag
 	}
 	kind := wire.Kind(message[0])
 	if kind == wire.KindProgressRequest {
+		delete(s.changes.contradictingPeers, from) // It has started in this configuration, so without the change.
 		s.requesters[from] = true
 	}
 	switch {

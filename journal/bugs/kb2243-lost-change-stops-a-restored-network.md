@@ -6,15 +6,19 @@ An offline validator then returned with its archive or its data directory. All s
 **Cause.** A change needed only its certificate, and a validator with a change votes no more in the earlier configuration (R20). It then waited for a boundary that it had passed, so no checkpoint was ever compared. An archive supplied its changes before any comparison of its history.
 
 **Fix.** A validator stores no change from a peer if its ledger has passed that boundary without it. If f+1 peers send one, it stops with the evidence, because it can be among [leaked keys](kb801-start-without-a-later-change.md).
-It also does so if a join URL has supplied such a change. A validator with a conflict passes no change on. An archive supplies its changes only for a restore, or if the ledger needs them.
+It also does so if a join URL has supplied such a change. A validator with a conflict passes no change on to its peers. An archive supplies its changes only for a restore, or if the ledger needs them.
 The status of a validator that waits for a boundary also had the stale mark of its start, and now has the present one.
 
 In the tester's two cases, the six other validators then stayed healthy, and a new payment was final (one run each).
 
+A model reviewer then stopped all validators with two holders that never ran at the same time. A sender now counts only until 10 s after its last claim.
+
 **Cost.** An erased validator no longer learns of changes from its archive before it has asked the peers for 10 s. One that has passed a boundary among leaked keys stops at the word of f+1 later members, instead of one.
 
 **What remains.** A validator that returns with the lost change in its data directory reports only `stalled`. It accepts no message of the earlier configuration, whose keys can have leaked, so it gets no evidence. It answers no terminal.
+The reviewer also stopped all validators, now with evidence, in two more ways: the holder was their join URL, or an erased validator took the change from it, and so became sender f+1.
+They then have the inputs of a validator among leaked keys, which must stop. Only the vouch tells the two apart, and no checkpoint records it.
 If the restored network is still before that boundary, it cannot tell the change from one that it has missed ([KB1411](kb1411-archive-behind-a-change.md)).
 
 **Tests.** `TestOneValidatorWithALostChangeStopsNoOther`, `TestChangeThatOverAFifthShowIsAConflictAndIsNotStored`, `TestStoredChangeOfAnotherHistoryIsAConflictAndIsNotPassedOn`, `TestArchiveSuppliesItsChangesOnlyWhenTheLedgerNeedsThem`, `TestObserverStatusOmitsAStaleMarkThatHasBeenCleared`.
-`TestValidatorWithALostChangeReportsTheFork` is expected to fail.
+`TestLostChangeOfOneValidatorAtATimeStopsNoOther` has the two holders. `TestValidatorWithALostChangeReportsTheFork` and `TestErasedValidatorBesideALostChangeStopsNoOther` are expected to fail.

@@ -14,7 +14,7 @@ A payer without any payment needs no proof. No message changes, and clients of e
 | Trigger | Why it stays |
 |---|---|
 | No gateway has those payments | The accounts are the same whether the payer has paid this request, or another with its payee and amount. Only the lost checkpoints differ, so no fix is possible |
-| The payer has made over 14 payments in those epochs | The proofs would exceed the attestors' budgets. A proof with one certificate for many payments needs a new message, and is not built |
+| The payer has made over 14 payments in those epochs | The proofs would exceed the attestors' budgets. In a model reviewer's unit test with the proofs of 2,000 validators, an attestor admitted only the first 5 of a burst, which cover 3 payments. A proof with one certificate for many payments needs a new message, and is not built |
 | The archive lacks the payer's previous payment, or its signers [have left](kb710-spend-proof-after-a-change.md) | A proof of the account before the first payable epoch would replace it. That needs a new message too |
 
 **Tests.** On five validator processes, `TestArchiveProvesThatAnOldPurchaseIsUnpaid`, which ended with exit code 4 before. `TestOnlyAllSpendsOfThePayableEpochsProveARequestUnpaid` and `TestOldPurchaseOfAPayerWithoutPaymentsIsRefusedWithAnIncompleteHistory`.
