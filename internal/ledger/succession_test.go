@@ -36,3 +36,18 @@ func TestSnapshotOfAnotherHistoryIsNoSuccessor(t *testing.T) {
 		require.ErrorContains(t, discarded.CheckSuccessor(kept), expectedError)
 	}
 }
+
+// After the correction of clocks that were days ahead, the end of the grace is lowered.
+func TestSnapshotWithALowerGraceIsASuccessor(t *testing.T) {
+	state := newFixture([]uint64{20}, 1).state
+	applyTimes := func(seconds ...uint64) {
+		for _, next := range seconds {
+			state.Commit(state.Prepare(Input{TimeMillis: 1000 * next, UpgradesHeader: true}))
+		}
+	}
+	applyTimes(500, 502, 400_000)
+	ahead := state.Clone()
+	applyTimes(504, 506)
+	require.Less(t, state.GetCaptureGrace().EndsAt, ahead.GetCaptureGrace().EndsAt)
+	require.NoError(t, ahead.CheckSuccessor(state))
+}

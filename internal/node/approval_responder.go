@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -60,10 +61,12 @@ func (r *approvalResponder) answerRequests(batch []transport.Received) {
 	}
 }
 
-// yieldToReplica is stopReading for a replica, whose answers replace the denials.
-func (r *approvalResponder) yieldToReplica() {
+// yieldToReplica is stopReading for a replica, whose answers replace the denials. It gives none if ctx has ended.
+func (r *approvalResponder) yieldToReplica(ctx context.Context) {
 	r.stopReading()
-	clear(r.deniedRequests)
+	if ctx.Err() == nil {
+		clear(r.deniedRequests)
+	}
 }
 
 // announceExit is the last stopReading. Without it, the denials would outlast the process.

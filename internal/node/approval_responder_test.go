@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,9 +34,24 @@ func TestExitIsAnnouncedToThePeersThatWereDeniedSinceTheLastReplica(t *testing.T
 	request := wire.NewMessage(checkpoint.KindApprovalRequest, 7)
 	responder.startReading()
 	endpoint.inbound <- []transport.Received{{From: 1, Payload: request}}
-	responder.yieldToReplica()
+	responder.yieldToReplica(t.Context())
 	responder.startReading()
 	endpoint.inbound <- []transport.Received{{From: 2, Payload: request}}
 	responder.announceExit()
 	require.Equal(t, map[protocol.ValidatorIndex][]byte{1: recovery.WithholdApproval(request), 2: recovery.AnnounceExit(request)}, endpoint.lastPayloads)
+}
+
+// KB1441. A replica that is created after the stop answers nobody.
+func TestExitIsAnnouncedAfterAStopWhileLoading(t *testing.T) {
+	endpoint := &recordingTransport{inbound: make(chan []transport.Received), lastPayloads: map[protocol.ValidatorIndex][]byte{}}
+	responder := approvalResponder{transport: endpoint, deniedRequests: map[protocol.ValidatorIndex][]byte{}}
+	request := wire.NewMessage(checkpoint.KindApprovalRequest, 7)
+	ctx, cancel := context.WithCancel(t.Context())
+	responder.startReading()
+	endpoint.inbound <- []transport.Received{{From: 1, Payload: request}}
+	cancel()
+	responder.yieldToReplica(ctx)
+	responder.startReading()
+	responder.announceExit()
+	require.Equal(t, recovery.AnnounceExit(request), endpoint.lastPayloads[1])
 }

@@ -24,7 +24,6 @@ import (
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/statesync"
 	"voltra.dev/voltra/internal/storage"
-	"voltra.dev/voltra/internal/storage/changefile"
 	"voltra.dev/voltra/internal/transport"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -96,9 +95,6 @@ func (n *node) runSessions(ctx context.Context) (err error) {
 // runSession returns nil when ctx ends or the store must be reopened.
 func (n *node) runSession(ctx context.Context, options storage.Options) (err error) {
 	n.health.recordLoading()
-	if err := changefile.SyncFiles(options.Directory); err != nil {
-		return err
-	}
 	store, recovery, err := storage.Open(options)
 	if err != nil {
 		return err
@@ -149,7 +145,7 @@ func (s *session) runReplica(ctx context.Context, recovery *storage.Recovery) er
 
 		hasPartialSample: !n.Membership.GetLatest().Parameters.IsSampleComplete(),
 	}
-	n.approvals.yieldToReplica()
+	n.approvals.yieldToReplica(ctx)
 	if err = loop.run(ctx); errors.Is(err, errNeedsSnapshot) {
 		n.syncingDisk.recordStatus(s.machine.GetStatus(), n.Membership)
 	}

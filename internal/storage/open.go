@@ -88,7 +88,7 @@ func Open(options Options) (*Store, *Recovery, error) {
 	store.images.keys = newKeyFiles(options.FS, store.images.directory)
 	store.capWarningLimiter.Interval, store.readWarningLimiter.Interval, store.repairWarningLimiter.Interval = time.Minute, time.Minute, time.Minute
 	startTime, recovering := time.Now(), &opener{Store: store}
-	for _, step := range []func() error{recovering.checkIdentity, recovering.readReservations, recovering.readLostVotes, recovering.readFiles, recovering.detectRestore, recovering.repairFiles} {
+	for _, step := range []func() error{recovering.checkIdentity, recovering.syncChanges, recovering.readReservations, recovering.readLostVotes, recovering.readFiles, recovering.detectRestore, recovering.repairFiles} {
 		if err := step(); err != nil {
 			return nil, nil, errors.Join(describeFailure(options.Directory, err), store.Close())
 		}
@@ -100,6 +100,14 @@ func Open(options Options) (*Store, *Recovery, error) {
 	options.Logger.Info("opened the data directory", "checkpoint", store.storedNumber.Load(), "image", recovering.imageNumber,
 		"record_count", len(recovery.Records), "is_stale", recovery.IsStale, "duration", time.Since(startTime))
 	return store, &recovery, nil
+}
+
+// syncChanges makes the change files durable, which an operator can just have copied.
+func (o *opener) syncChanges() error {
+	if err := disk.SyncFiles(o.options.FS, o.options.FS.PathJoin(o.options.Directory, disk.ChangeDirectoryName)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func (o *opener) checkIdentity() error {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/storage"
+	"voltra.dev/voltra/internal/storage/changefile"
 	"voltra.dev/voltra/internal/storage/disk"
 	"voltra.dev/voltra/internal/storage/storagetest"
 )
@@ -38,6 +39,8 @@ func TestPowerLossAfterAStartOnAnUnsyncedCopyLosesNothing(t *testing.T) {
 	store, recovery := storagetest.OpenStore(t, getSmallOptions(chain, original))
 	require.NoError(t, running.runThrough(t, store, recovery.State, 8))
 	require.NoError(t, store.Close())
+	changePath := original.PathJoin(storagetest.Directory, changefile.DirectoryName, "1.change")
+	require.NoError(t, errors.Join(disk.CreateDirectory(original, original.PathDir(changePath)), disk.WriteFile(original, changePath, []byte("change"))))
 	copyWithoutSync(t, original, copied, storagetest.Directory)
 
 	store, recovery, err := storage.Open(getSmallOptions(chain, copied))
@@ -46,4 +49,7 @@ func TestPowerLossAfterAStartOnAnUnsyncedCopyLosesNothing(t *testing.T) {
 	crash := crashedDisk{storagetest.CloneFiles(copied, 0, 1), running.getProgress()}
 	require.NoError(t, store.Close())
 	checkCrashedDisk(t, chain, crash)
+	change, err := disk.ReadFile(crash.files, changePath, 100)
+	require.NoError(t, err)
+	require.Equal(t, "change", string(change))
 }

@@ -17,3 +17,5 @@ The archive and the peers then hold what they would after a long outage without 
 **Tests.** `TestDiscardedHistoryGivesNoStatementBeforeItsComparison`, `TestDiscardedHistoryBeforeAPermanentGapGivesNoStatement`, `TestEachLaterSnapshotIsASuccessor`, `TestSnapshotOfAnotherHistoryIsNoSuccessor`. `TestDiscardedHistoryThatNoAccountContradictsGivesNoStatement` is expected to fail.
 `TestHistoryBeforeTheValidatorsHeadersIsComparedWithPeers` now uses a fork that no account shows, so that it still reaches the comparison with the peers.
 `TestArchiveAheadOfItsValidatorContinues` now requires the error until the comparison, and the statement after it. The tests of migrations and gaps, which have no validator, confirm the history first.
+
+The comparison of accounts exempts the register of the grace, which falls after clocks that were days ahead are corrected. A model reviewer found that by reading; `TestSnapshotWithALowerGraceIsASuccessor` shows it.

@@ -22,3 +22,5 @@ With `--skip-offline`, the denial then ends after 10 s, unless a replica of that
 **Cost.** Such an exit takes 150 ms longer. A survivor that is stopped while it loads, and stays down for 10 s, is offline: `--skip-offline` loses the payments that only it holds.
 
 **Tests.** `TestAnnouncedExitEndsOnlyTheDenialOfAHost`, `TestExitIsAnnouncedToThePeersThatWereDeniedSinceTheLastReplica`. Expected to fail, for a killed process: `TestDenialOfAnExitedProcessEnds`.
+
+A model reviewer found that SIGTERM during the opening of the data directory announced nothing, because a replica was still created. `TestExitIsAnnouncedAfterAStopWhileLoading` covers that.

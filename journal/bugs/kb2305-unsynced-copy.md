@@ -7,6 +7,8 @@ Most files were then empty, so all disks were stale. With a change of the valida
 
 **Fix.** It syncs every file of the data directory before it reads it. An archive's files are not synced again, because no vote depends on them.
 
+The first version synced the change files without the write timeout, so a model reviewer's hung disk left the start waiting for ever.
+
 **Cost.** One fsync for each file at a start.
 
-**Test.** `TestPowerLossAfterAStartOnAnUnsyncedCopyLosesNothing`. The change files are covered only by the tester's run.
+**Test.** `TestPowerLossAfterAStartOnAnUnsyncedCopyLosesNothing`.

@@ -23,7 +23,7 @@ import (
 )
 
 // DirectoryName is that of the files' directory, inside a data directory or an archive.
-const DirectoryName = "membership"
+const DirectoryName = disk.ChangeDirectoryName
 
 const fileSuffix = ".change"
 
@@ -48,14 +48,6 @@ func WriteFile(parent, name string, content []byte) error {
 		return err
 	}
 	_ = disk.InheritOwner(path)
-	return nil
-}
-
-// SyncFiles makes the files below parent durable, which an operator can just have copied there.
-func SyncFiles(parent string) error {
-	if err := disk.SyncFiles(vfs.Default, filepath.Join(parent, DirectoryName)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
 	return nil
 }
 

@@ -15,6 +15,9 @@ import (
 
 const temporarySuffix = ".tmp"
 
+// ChangeDirectoryName is the directory that package changefile writes, and that a store syncs.
+const ChangeDirectoryName = "membership"
+
 // ErrDamaged reports that data which was durable is missing, truncated or corrupted.
 var ErrDamaged = errors.New("durable data is damaged")
 
