@@ -31,7 +31,7 @@ type CaptureStatus string
 const (
 	CaptureFinal   CaptureStatus = "captured"
 	CaptureEarlier CaptureStatus = "captured_earlier"
-	// CaptureOpen is a hold without its completion, or the reverse.
+	// CaptureOpen is a hold without its completion, or the reverse, that can still be captured.
 	CaptureOpen CaptureStatus = "open"
 	// CaptureLost is proven not to be captured. A later call tries again, which succeeds for LossUnfunded after a deposit.
 	CaptureLost CaptureStatus = "lost"
@@ -98,7 +98,7 @@ type journalRecord struct {
 	// Type and TapID are those of the fare whose amount it captures.
 	Type  FareType          `json:"type"`
 	TapID payment.Reference `json:"tap_id,omitzero"`
-	// IsLate means that the capture is final, and that its voucher had expired when this was recorded.
+	// IsLate means that the capture is final, that its voucher had expired when this was recorded, and that no earlier checkpoint was proven to have it.
 	IsLate bool `json:"late,omitempty"`
 }
 
@@ -171,15 +171,19 @@ func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []F
 	}
 	slices.SortStableFunc(order, func(first, second int) int { return cmp.Compare(captures[second].Amount, captures[first].Amount) })
 	for _, index := range order {
-		if capture := &captures[index]; capture.Status == CaptureUnknown {
-			slots <- struct{}{}
-			running.Go(func() {
-				defer func() { <-slots }()
-				if err := d.captureVoucher(ctx, settling[index], capture); err != nil {
-					capture.Detail = err.Error()
-				}
-			})
+		capture, resolveFare := &captures[index], d.captureVoucher
+		if capture.Status == CaptureOpen && hasVoucherExpired(&settling[index].Voucher.Voucher) {
+			resolveFare = d.explainExpiredHold
+		} else if capture.Status != CaptureUnknown {
+			continue
 		}
+		slots <- struct{}{}
+		running.Go(func() {
+			defer func() { <-slots }()
+			if err := resolveFare(ctx, settling[index], capture); err != nil {
+				capture.Detail = err.Error()
+			}
+		})
 	}
 	running.Wait()
 	d.attributeNumbers(settling, captures)
@@ -226,7 +230,7 @@ func (d *depot) captureVoucher(ctx context.Context, fare *Fare, capture *Capture
 		}
 		// A duplicate has moved no money: another voucher of the reserve has the same reference.
 		record.Status, record.Epoch, refusal = result.Status, result.Epoch, err
-		isFirst, err := d.recordOutcome(&record)
+		isFirst, err := d.recordOutcome(ctx, &record)
 		if result.Status == payment.StatusFinal {
 			// Another journal can have sent the same payment before, and this one for a voucher that differs only in its amount.
 			if capture.Status = CaptureUnattributed; isFirst && !isForeign {
@@ -299,11 +303,11 @@ func (d *depot) isBeyondLedger(record *journalRecord) bool {
 
 // recordOutcome omits a second final capture of a number. That is the first one again, found for a voucher that differs only in its amount.
 // isFirst is also false for a capture that replaces a lost one, which an earlier call has reported.
-func (d *depot) recordOutcome(record *journalRecord) (isFirst bool, err error) {
+func (d *depot) recordOutcome(ctx context.Context, record *journalRecord) (isFirst bool, err error) {
 	if !d.indexCapture(record) {
 		return false, nil
 	}
-	record.IsLate = record.Status == payment.StatusFinal && record.Payment.ExpiresAt <= uint64(time.Now().Unix())
+	record.IsLate = record.Status == payment.StatusFinal && d.canBeLate(ctx, record)
 	d.addLateAmount(record)
 	_, isJournaled := d.journaledCaptures[getVoucherNumber(new(record.Payment.GetVoucher()))]
 	return !isJournaled, d.journal.Append(record)

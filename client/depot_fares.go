@@ -73,9 +73,11 @@ func appendUnderpaidFares(settling []*Fare, captures []Capture) []Capture {
 }
 
 // chooseFare returns the fare of a voucher whose amount counts: that of the journal, a single fare, the highest completion, or a hold.
+// A hold of the journal counts only once it is final, because its completion can arrive after a failed capture.
 // A completion is due only with its hold, because an owner can show the voucher of a dearer single fare at an exit.
 func (d *depot) chooseFare(group []*Fare) (chosen *Fare, isDue bool) {
-	if record, isStarted := d.records[group[0].Voucher.Voucher]; isStarted {
+	record, isStarted := d.records[group[0].Voucher.Voucher]
+	if isStarted && (record.Type != FareHold || record.Status == payment.StatusFinal) {
 		return &Fare{Type: record.Type, Amount: record.Payment.Amount, Voucher: group[0].Voucher, TapID: record.TapID}, true
 	}
 	precedence := []FareType{FareHold, FareCompletion, FareSingle}
@@ -83,5 +85,5 @@ func (d *depot) chooseFare(group []*Fare) (chosen *Fare, isDue bool) {
 		return cmp.Or(cmp.Compare(slices.Index(precedence, a.Type), slices.Index(precedence, b.Type)), cmp.Compare(a.Amount, b.Amount))
 	})
 	hasHold := slices.ContainsFunc(group, func(fare *Fare) bool { return fare.Type == FareHold })
-	return chosen, chosen.Type == FareSingle || chosen.Type == FareCompletion && hasHold
+	return chosen, isStarted || chosen.Type == FareSingle || chosen.Type == FareCompletion && hasHold
 }

@@ -47,23 +47,40 @@ func (d *depot) explainRefusal(ctx context.Context, fare *Fare, capture *Capture
 	}
 }
 
+// explainExpiredHold sets the result of an open fare whose voucher has expired by the device's clock. It stays CaptureOpen during a grace.
+func (d *depot) explainExpiredHold(ctx context.Context, fare *Fare, capture *Capture) error {
+	open := *capture
+	capture.Status = CaptureUnknown
+	err := d.explainRefusal(ctx, fare, capture, &journalRecord{})
+	if err == nil && (capture.Status == CaptureUnknown || capture.Loss == LossUnfunded) { // The balance can still cover its completion.
+		*capture = open
+	}
+	return errors.Join(err, d.confirmLoss(ctx, &fare.Voucher.Voucher, capture))
+}
+
+// hasVoucherExpired uses the device's clock.
+func hasVoucherExpired(voucher *payment.Voucher) bool {
+	return voucher.ExpiresAt <= uint64(time.Now().Unix())
+}
+
+// precedesExpiry reports whether proven is from before the expiry of voucher, after which an honest owner releases the balance and uses the register again.
+func precedesExpiry(proven Account, voucher *payment.Voucher) bool {
+	return proven.Checkpoint.Cutoff.Add(checkpointTimeMargin).Unix() < int64(voucher.ExpiresAt)
+}
+
 // classifyRefusal leaves capture unchanged if the voucher can be captured. The journal can be incomplete,
 // so a register that forbids the voucher proves no loss: its own capture can have set it.
 func classifyRefusal(capture *Capture, voucher *payment.Voucher, account, register Account, grace payment.CaptureGrace, now time.Time) {
-	// From the expiry on, an honest owner releases the balance and uses the register again.
-	precedesExpiry := func(proven Account) bool {
-		return proven.Checkpoint.Cutoff.Add(checkpointTimeMargin).Unix() < int64(voucher.ExpiresAt)
-	}
 	switch {
 	case !voucher.IsCapturable(register.NextSequence):
 		isReused := register.NextSequence>>payment.VouchersPerRegister != voucher.ExpiresAt
-		if capture.Status, capture.IsOwnerDishonest = CaptureUnattributed, isReused && precedesExpiry(register); isReused && !capture.IsOwnerDishonest {
+		if capture.Status, capture.IsOwnerDishonest = CaptureUnattributed, isReused && precedesExpiry(register, voucher); isReused && !capture.IsOwnerDishonest {
 			capture.Loss = LossExpired
 		}
 	case grace.GetCaptureTime(uint64(max(now.Unix(), account.Checkpoint.Cutoff.Unix()))) >= voucher.ExpiresAt:
 		capture.Status, capture.Loss = CaptureLost, LossExpired
 	case account.Balance < capture.Amount:
-		capture.Status, capture.Loss, capture.IsOwnerDishonest = CaptureLost, LossUnfunded, precedesExpiry(account)
+		capture.Status, capture.Loss, capture.IsOwnerDishonest = CaptureLost, LossUnfunded, precedesExpiry(account, voucher)
 	}
 }
 
@@ -92,7 +109,7 @@ func (d *depot) recoverCapture(ctx context.Context, fare *Fare, capture *Capture
 	switch {
 	case err == nil:
 		final := journalRecord{Status: payment.StatusFinal, Payment: signCapture(found), Type: fare.Type, TapID: fare.TapID}
-		isFirst, err := d.recordOutcome(&final)
+		isFirst, err := d.recordOutcome(ctx, &final)
 		if isFirst && record.Status == payment.StatusPending && record.Payment == final.Payment {
 			capture.setCaptured(CaptureFinal, &final.Payment, d.network)
 		}

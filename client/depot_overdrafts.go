@@ -2,7 +2,24 @@ package client
 
 // A wallet of wire version 9 does not know the grace. It counts the money of an expired voucher as available, although a late capture can take it.
 
-import "voltra.dev/voltra/payment"
+import (
+	"context"
+
+	"voltra.dev/voltra/payment"
+)
+
+// canBeLate reports whether the final capture of record can have applied after its voucher's expiry.
+// The device's clock can be ahead, so a register that has the capture in an earlier checkpoint overrides it.
+func (d *depot) canBeLate(ctx context.Context, record *journalRecord) bool {
+	voucher := record.Payment.GetVoucher()
+	if !hasVoucherExpired(&voucher) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, forgottenOutcomeTimeout)
+	defer cancel()
+	register, err := d.client.readAccountAfter(ctx, payment.ComputeRegisterAddress(voucher.ComputeAddress(), voucher.Number/payment.VouchersPerRegister), record.Epoch)
+	return err != nil || !register.IsVerified || voucher.IsCapturable(register.NextSequence) || !precedesExpiry(register, &voucher)
+}
 
 func (d *depot) addLateAmount(record *journalRecord) {
 	if record.IsLate {

@@ -42,7 +42,7 @@ func TestDepotCapturesOneFareOfAVoucherAndReportsFurtherExits(t *testing.T) {
 	for _, test := range vectors.Merges {
 		d := &depot{network: fareNetwork, key: transportKey}
 		if fare, isJournaled := vectors.Fares[test.Journaled]; isJournaled {
-			d.records = map[payment.Voucher]journalRecord{voucher.Voucher: {Payment: transportKey.SignCapture(fareNetwork, &voucher.Voucher, fare.Amount, 9), Type: fare.Type, TapID: fare.TapID}}
+			d.records = map[payment.Voucher]journalRecord{voucher.Voucher: {Status: payment.StatusFinal, Payment: transportKey.SignCapture(fareNetwork, &voucher.Voucher, fare.Amount, 9), Type: fare.Type, TapID: fare.TapID}}
 		}
 		var fares []Fare
 		for _, name := range test.Fares {

@@ -111,6 +111,7 @@ func (l *fakeLedger) executePayment(fields payment.Payment) (declineCode string)
 		_, isAllowed = fields.UpdateRegister(state.GetRegister(new(fields.GetRegister())))
 	}
 	isPast := func(seconds uint64) bool {
+		seconds -= uint64(l.clockOffset / time.Second)
 		return isExpired(seconds) && (fields.Kind != payment.KindCapture || seconds <= state.GetCaptureGrace().GetCaptureTime(uint64(time.Now().Unix())))
 	}
 	switch status, _ := l.findOutcome(&fields); {

@@ -102,7 +102,7 @@ export class Client {
 
   /**
    * Captures the vouchers of fares, which can come from any readers, in any order and any number of times. It returns one result for each voucher,
-   * and one for each second exit. A loss takes about 20 s, and the default timeout is 10 minutes. It throws only for a malformed fare or journal.
+   * and one for each second exit or malformed fare. A loss takes about 20 s, and the default timeout is 10 minutes. It throws only for a malformed journal.
    */
   captureFares(fares: readonly Fare[], { timeoutMillis = CAPTURE_TIMEOUT_MILLIS, signal, ...depot }: DepotOptions & WaitOptions): Promise<Capture[]> {
     return runCertifiedCall(this.#context, { timeoutMillis, signal }, (call) => captureFares(call, depot, fares));

@@ -52,12 +52,12 @@ function buildPath(content) {
 }
 
 /** Returns a gateway that proves a current checkpoint 7 with up to 8 accounts, each as [address, balance, nextSequence]. */
-export function proveAccounts(accounts) {
+export function proveAccounts(accounts, timeMillis = Date.now()) {
   const [values, keys] = [Buffer.from(BigUint64Array.from(accounts.flatMap(([, ...fields]) => fields)).buffer), Buffer.concat(accounts.map(([address]) => decodeAddress(address)))].map(buildPath);
   const [openingCount, otherKeysRoot, template] = [Buffer.of(0, 0, 0, 8), Buffer.alloc(32), Buffer.alloc(181, 1)];
   computeHash(Buffer.from("voltra/accounts/1"), openingCount, values.root, keys.root, otherKeysRoot).copy(template, 33);
-  template.writeBigUInt64BE(BigInt(Date.now()), 145);
-  const certified = certifyHeader({ template: template.toString("base64"), timeMillis: Date.now() });
+  template.writeBigUInt64BE(BigInt(timeMillis), 145);
+  const certified = certifyHeader({ template: template.toString("base64"), timeMillis });
   return ({ pathname }) => {
     const index = accounts.findIndex(([address]) => pathname.includes(`/accounts/${address}/`));
     return index < 0 ? certified : { ...certified, proof: Buffer.concat([Buffer.of(1, 0, 0, 0, index), openingCount, otherKeysRoot, ...values.pages, ...keys.pages]).toString("base64") };

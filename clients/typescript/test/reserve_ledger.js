@@ -15,11 +15,11 @@ export const createRequest = (amount) => ({ payee: operator.address, amount, ref
 
 /** beforeLock runs once before the next lock, and saleResponse answers each search for a capture. servesLookups enables the status and the receipt of final payments. */
 export async function startLedger(context) {
-  const ledger = { balance: 0n, sequence: 0n, registers: new Map(), finalTimes: new Map(), depositCount: 0, addedAgeMillis: 0, saleResponse: { payments: [] } };
+  const ledger = { balance: 0n, sequence: 0n, registers: new Map(), finalTimes: new Map(), depositCount: 0, addedAgeMillis: 0, clockLagSeconds: 0, saleResponse: { payments: [] } };
   const applyPayment = ({ amount, expiresAt, ranged: { kind, nonce } }) => {
     const index = kind === "lock" ? DEADLINE_REGISTER : getRegisterIndex(nonce);
     const [value, expiry] = [ledger.registers.get(index) ?? 0n, BigInt(expiresAt)];
-    if (amount > ledger.balance || expiresAt <= getCaptureTime(ledger.grace, getNowSeconds()) || (kind === "capture" && !isCapturable({ number: nonce, expiresAt }, value))) return false;
+    if (amount > ledger.balance || expiresAt <= getCaptureTime(ledger.grace, getNowSeconds() - ledger.clockLagSeconds) || (kind === "capture" && !isCapturable({ number: nonce, expiresAt }, value))) return false;
     ledger.registers.set(index, kind === "lock" ? (value > expiry ? value : expiry) : (value >> 32n === expiry ? value : expiry << 32n) | (1n << BigInt(nonce % 32)));
     [ledger.balance, ledger.sequence] = [ledger.balance - (kind === "capture" ? amount : 0n), ledger.sequence + 1n];
     return true;
@@ -27,7 +27,7 @@ export async function startLedger(context) {
   ledger.proveState = async () => {
     const registers = await Promise.all([...ledger.registers].map(async ([index, value]) => [await computeRegisterAddress(address, index), 0n, value]));
     if (ledger.grace) registers.push([await computeRegisterAddress(encodeAddress(new Uint8Array(32)), 0), 0n, (BigInt(ledger.grace.startsAt) << 32n) | BigInt(ledger.grace.endsAt)]);
-    return proveAccounts(ledger.depositCount > 0 ? [[address, ledger.balance, ledger.sequence], ...registers] : []);
+    return proveAccounts(ledger.depositCount > 0 ? [[address, ledger.balance, ledger.sequence], ...registers] : [], Date.now() - 1000 * ledger.clockLagSeconds);
   };
   const [serveProofs, delays] = [new Map(), new Map()];
   const gateways = await startGateways(context, [async (url, request) => {

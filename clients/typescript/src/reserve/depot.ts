@@ -12,7 +12,7 @@ import { type EndorsedVoucher, type Voucher, computeReserveAddress, hasValidSign
 import { MAX_SALE_PAYMENTS, SaleReader, findProvenPayment } from "../wait_request.js";
 import type { WalletStorage } from "../wallet/storage.js";
 import { readCaptureGrace } from "./account.js";
-import { type CaptureState, type Tap, classifyRefusal, mergeTaps } from "./fares.js";
+import { type CaptureState, type Tap, classifyRefusal, mergeTaps, precedesExpiry } from "./fares.js";
 import { CaptureJournal, type JournalRecord, formatNumberKey, formatReserveKey, formatVoucherKey } from "./journal.js";
 import { computeRegisterAddress, getRegisterIndex, getVoucher, isCapturable, signCapture } from "./payments.js";
 
@@ -35,7 +35,7 @@ export interface DepotOptions {
   capturesOpenHolds?: boolean;
 }
 
-/** The result for one voucher. */
+/** The result for one voucher. For a malformed fare, detail has its index, and the fields of the voucher are empty. */
 export interface Capture extends CaptureState, Pick<Voucher, "owner" | "number" | "reference"> {
   /** The address of the reserve, for the deny list if isOwnerDishonest. */
   reserve: string;
@@ -51,20 +51,46 @@ interface Item {
   capture: Capture;
 }
 
+interface ParsedFare {
+  voucher: EndorsedVoucher;
+  tap: Tap;
+}
+
+const hasExpired = ({ expiresAt }: Voucher) => expiresAt <= Date.now() / 1000;
+
+/** Returns each distinct fare once, and a result for each malformed one. */
+function parseFares(fares: readonly Fare[]): { parsedFares: Iterable<ParsedFare>; malformedCaptures: Capture[] } {
+  const [distinctFares, malformedCaptures] = [new Map<string, ParsedFare>(), [] as Capture[]];
+  for (const [index, fare] of fares.entries()) {
+    try {
+      const tap = { type: fare.type, amount: parseUint64(fare.amount, "amount"), tapId: fare.tap_id };
+      distinctFares.set(`${fare.type} ${fare.amount} ${fare.voucher} ${fare.tap_id}`, { voucher: parseVoucher(fare.voucher), tap });
+    } catch (error) {
+      const detail = `fares[${index}] is malformed: ${(error as Error).message}`;
+      malformedCaptures.push({ reserve: "", owner: "", number: 0, reference: "", amount: 0n, status: "lost", loss: "invalid", detail });
+    }
+  }
+  return { parsedFares: distinctFares.values(), malformedCaptures };
+}
+
 export async function captureFares(call: CertifiedCall, options: DepotOptions, fares: readonly Fare[]): Promise<Capture[]> {
   const depot = new Depot(call, options.key, new CaptureJournal(options.journal, await options.journal.readLines()));
-  const items = await depot.mergeFares(fares, options.capturesOpenHolds === true);
+  const { parsedFares, malformedCaptures } = parseFares(fares);
+  const items = await depot.mergeFares(parsedFares, options.capturesOpenHolds === true);
   // The largest go first: one can be the operator's first deposit, for which the small ones wait.
-  const dueItems = items.filter(({ capture }) => capture.status === "unknown").sort((first, second) => Number(second.capture.amount - first.capture.amount)).values();
+  const dueItems = items.filter(({ voucher, capture }) => capture.status === "unknown" || (capture.status === "open" && hasExpired(voucher))).sort((first, second) => Number(second.capture.amount - first.capture.amount)).values();
   await Promise.all(Array.from({ length: MAX_CONCURRENT_CAPTURES }, async () => {
-    for (const item of dueItems) await depot.captureVoucher(item).catch((error) => void (item.capture.detail = `${error?.message ?? error}`));
+    for (const item of dueItems) {
+      const resolved = item.capture.status === "open" ? depot.explainExpiredHold(item) : depot.captureVoucher(item);
+      await resolved.catch((error) => void (item.capture.detail = `${error?.message ?? error}`));
+    }
   }));
   await depot.attributeNumbers(items);
   depot.attributeOverdrafts(items);
   // Another journal has captured the vouchers of these for cheaper fares.
   const underpaidItems = items.filter(({ tap, capture }) => capture.status === "captured_earlier" && capture.amount < tap.amount && tap.type !== "hold");
   const losses = underpaidItems.map(({ tap, capture }): Capture => ({ ...capture, status: "lost", loss: "second_exit", amount: tap.amount, paymentId: undefined }));
-  return [...items.map(({ capture }) => capture), ...losses];
+  return [...malformedCaptures, ...items.map(({ capture }) => capture), ...losses];
 }
 
 class Depot {
@@ -87,21 +113,22 @@ class Depot {
   }
 
   /** Returns the results that need no connection. Those with the status "unknown" are due. */
-  async mergeFares(fares: readonly Fare[], capturesOpenHolds: boolean): Promise<Item[]> {
+  async mergeFares(fares: Iterable<ParsedFare>, capturesOpenHolds: boolean): Promise<Item[]> {
     const [items, groups] = [[] as Item[], new Map<string, { voucher: Voucher; taps: Tap[] }>()];
     const addItem = async (voucher: Voucher, { tap, ...state }: CaptureState & { tap: Tap; detail?: string }) => {
       const { owner, number, reference } = voucher;
       items.push({ voucher, tap, capture: { reserve: await computeReserveAddress(voucher), owner, number, reference, amount: tap.amount, ...state } });
     };
-    for (const fare of new Map(fares.map((fare) => [`${fare.type} ${fare.amount} ${fare.voucher} ${fare.tap_id}`, fare])).values()) {
-      const [voucher, tap] = [parseVoucher(fare.voucher), { type: fare.type, amount: parseUint64(fare.amount, "amount"), tapId: fare.tap_id }];
+    for (const { voucher, tap } of fares) {
       const [detail, key] = [await this.#findInvalidField(voucher, tap), formatVoucherKey(voucher)];
       if (detail) await addItem(voucher, { tap, status: "lost", loss: "invalid", detail });
       else groups.set(key, { voucher, taps: [...(groups.get(key)?.taps ?? []), tap] });
     }
     for (const { voucher, taps } of groups.values()) {
       const record = this.journal.getRecord(voucher);
-      for (const result of mergeTaps(taps, record && { type: record.type, amount: record.payment.amount, tapId: record.tap_id }, capturesOpenHolds)) await addItem(voucher, result);
+      // A hold of the journal counts only once it is final, because its completion can arrive after a failed capture.
+      const journaled = record && (record.type !== "hold" || record.status === "final") ? { type: record.type, amount: record.payment.amount, tapId: record.tap_id } : undefined;
+      for (const result of mergeTaps(taps, journaled, capturesOpenHolds || record !== undefined)) await addItem(voucher, result);
     }
     return items;
   }
@@ -211,9 +238,20 @@ class Depot {
     }
   }
 
+  /**
+   * Reports whether the final capture of voucher in epoch can have applied after its expiry.
+   * The device's clock can be ahead, so a register that has the capture in an earlier checkpoint overrides it.
+   */
+  async #canBeLate(voucher: Voucher, epoch = 0): Promise<boolean> {
+    if (!hasExpired(voucher)) return false;
+    const address = await computeRegisterAddress(await computeReserveAddress(voucher), getRegisterIndex(voucher.number));
+    const register = await runCertifiedCall(this.call.context, { signal: this.call.signal }, (call) => call.readAccount(address, epoch)).catch(() => undefined);
+    return !register?.isVerified || isCapturable(voucher, register.nextSequence) || !precedesExpiry(register.checkpoint!.cutoffMillis / 1000, voucher);
+  }
+
   /** Reports a fare as "captured" once, also if a restore has lost that capture. Another journal can have sent it before, and this one for a voucher that differs only in its amount. */
   async #recordFinalCapture({ voucher, capture }: Item, record: JournalRecord, isOwn: boolean): Promise<void> {
-    record = { ...record, late: voucher.expiresAt <= Date.now() / 1000 || undefined };
+    record = { ...record, late: (await this.#canBeLate(voucher, record.epoch)) || undefined };
     const [isFirst, written] = [isOwn && !this.journal.getFinalCapture(voucher) && !this.journal.getJournaledCapture(voucher), this.journal.appendRecord(record)];
     capture.status = "unattributed"; // attributeNumbers compares the vouchers.
     await Promise.all([written, isFirst && this.#setCaptured(capture, "captured", record.payment)]);
@@ -233,13 +271,20 @@ class Depot {
     return this.#lastEpoch.value;
   }
 
+  /** Sets the result of an open fare whose voucher has expired by the device's clock. It stays "open" during a grace. */
+  async explainExpiredHold(item: Item): Promise<void> {
+    const open = { ...item.capture };
+    item.capture.status = "unknown";
+    if (!(await this.#explainRefusal(item)) || item.capture.loss === "unfunded") item.capture = open; // The balance can still cover its completion.
+  }
+
   /** Returns false if proven accounts allow another capture. */
-  async #explainRefusal(item: Item, record: JournalRecord): Promise<boolean> {
+  async #explainRefusal(item: Item, record?: JournalRecord): Promise<boolean> {
     const { voucher, tap, capture } = item;
     const getSeconds = (millis = 0) => Math.floor(millis / 1000);
     const journaled = this.journal.getJournaledCapture(voucher);
     const registerCheckpoint = await runCertifiedCall(this.call.context, { timeoutMillis: EXPLANATION_TIMEOUT_MILLIS, signal: this.call.signal }, async (call) => {
-      for (let minCheckpoint = record.epoch ?? 0; ; ) {
+      for (let minCheckpoint = record?.epoch ?? 0; ; ) {
         const { balance, checkpoint, hasCurrentCheckpoint } = await call.readExistingAccount(capture.reserve, minCheckpoint);
         const register = await call.readAccountOrAbsence(await computeRegisterAddress(capture.reserve, getRegisterIndex(voucher.number)), checkpoint!.number);
         const [balanceCutoffSeconds, nowSeconds] = [getSeconds(checkpoint!.cutoffMillis), getSeconds(Date.now())];
@@ -268,7 +313,7 @@ class Depot {
   }
 
   /** Adds the voucher's final capture to the journal if a gateway proves one. record is the latest capture of this journal, and the register forbids any after checkpoint. */
-  async #recoverCapture(item: Item, record: JournalRecord, checkpoint: number): Promise<void> {
+  async #recoverCapture(item: Item, record: JournalRecord | undefined, checkpoint: number): Promise<void> {
     const { voucher, tap, capture } = item;
     const sale = { payee: voucher.operator, amount: tap.amount, reference: voucher.reference, minAmount: 1n };
     const isSought = ({ payer, amount, expiresAt, ranged }: Payment) =>
@@ -280,7 +325,7 @@ class Depot {
     }).catch(() => undefined);
     const payment = found && (await signCapture(this.#networkId, this.key, voucher, found.payment.amount, found.payment.ranged!.lastEpoch));
     if (payment && (await computePaymentId(this.#networkId, payment)) === found.paymentId) {
-      const isOwn = record.status === "pending" && (await computePaymentId(this.#networkId, record.payment)) === found.paymentId;
+      const isOwn = record?.status === "pending" && (await computePaymentId(this.#networkId, record.payment)) === found.paymentId;
       return this.#recordFinalCapture(item, { status: "final", payment, type: tap.type, tap_id: tap.tapId }, isOwn);
     }
     if (this.journal.getJournaledCapture(voucher)) return; // attributeNumbers compares the vouchers.

@@ -5,7 +5,7 @@ import { CHECKPOINT_TIME_MARGIN_SECONDS, type CaptureGrace, getCaptureTime, getR
 
 export interface CaptureState {
   /**
-   * Only "captured" and "captured_earlier" mean that money has moved. "open" is a hold without its completion, or the reverse. After "unknown", repeat the call.
+   * Only "captured" and "captured_earlier" mean that money has moved. "open" is a hold without its completion, or the reverse, that can still be captured. After "unknown", repeat the call.
    * "unattributed" cannot be captured, because its number is used, and nothing proves by which voucher.
    * With the loss "expired", the ledger no longer shows whether the number was used, so the fare is lost unless another journal has its capture.
    */
@@ -51,13 +51,14 @@ export interface RefusalEvidence {
   grace?: CaptureGrace | undefined;
 }
 
+/** Reports whether a checkpoint is from before the expiry of a voucher, after which an honest owner releases the balance and uses the register again. */
+export const precedesExpiry = (cutoffSeconds: number, { expiresAt }: Pick<Voucher, "expiresAt">): boolean => cutoffSeconds + CHECKPOINT_TIME_MARGIN_SECONDS < expiresAt;
+
 /** Returns "unknown" if another capture can succeed. A register that forbids the voucher proves no loss, because its own capture can have set it. */
 export function classifyRefusal(voucher: Pick<Voucher, "number" | "expiresAt">, amount: bigint, evidence: RefusalEvidence): CaptureState {
   const { balance, balanceCutoffSeconds, register, registerCutoffSeconds, nowSeconds, grace } = evidence;
-  // From the expiry on, an honest owner releases the balance and uses the register again.
-  const precedesExpiry = (cutoffSeconds: number) => cutoffSeconds + CHECKPOINT_TIME_MARGIN_SECONDS < voucher.expiresAt;
-  if (getRegisterExpiry(register) > voucher.expiresAt) return { status: "unattributed", ...(precedesExpiry(registerCutoffSeconds) ? { isOwnerDishonest: true } : { loss: "expired" }) };
+  if (getRegisterExpiry(register) > voucher.expiresAt) return { status: "unattributed", ...(precedesExpiry(registerCutoffSeconds, voucher) ? { isOwnerDishonest: true } : { loss: "expired" }) };
   if (!isCapturable(voucher, register)) return { status: "unattributed" };
   if (getCaptureTime(grace, Math.max(nowSeconds, balanceCutoffSeconds)) >= voucher.expiresAt) return { status: "lost", loss: "expired" };
-  return balance < amount ? { status: "lost", loss: "unfunded", isOwnerDishonest: precedesExpiry(balanceCutoffSeconds) } : { status: "unknown" };
+  return balance < amount ? { status: "lost", loss: "unfunded", isOwnerDishonest: precedesExpiry(balanceCutoffSeconds, voucher) } : { status: "unknown" };
 }

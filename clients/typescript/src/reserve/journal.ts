@@ -14,7 +14,7 @@ export interface JournalRecord {
   epoch?: number;
   type: Fare["type"];
   tap_id?: string;
-  /** The capture is final, and its voucher had expired when this was recorded. */
+  /** The capture is final, its voucher had expired when this was recorded, and no earlier checkpoint was proven to have it. */
   late?: true | undefined;
 }
 

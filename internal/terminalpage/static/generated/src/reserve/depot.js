@@ -7,7 +7,7 @@ import { parseUint64 } from "../values.js";
 import { computeReserveAddress, hasValidSignatures, parseVoucher } from "../voucher.js";
 import { MAX_SALE_PAYMENTS, SaleReader, findProvenPayment } from "../wait_request.js";
 import { readCaptureGrace } from "./account.js";
-import { classifyRefusal, mergeTaps } from "./fares.js";
+import { classifyRefusal, mergeTaps, precedesExpiry } from "./fares.js";
 import { CaptureJournal, formatNumberKey, formatReserveKey, formatVoucherKey } from "./journal.js";
 import { computeRegisterAddress, getRegisterIndex, getVoucher, isCapturable, signCapture } from "./payments.js";
 const MAX_CONCURRENT_CAPTURES = 128;
@@ -15,19 +15,37 @@ export const CAPTURE_TIMEOUT_MILLIS = 600_000;
 const EXPLANATION_TIMEOUT_MILLIS = 60_000;
 const MAX_CLOCK_OFFSET_MILLIS = 3000;
 const MAX_CAPTURE_EPOCH_DISTANCE = 32;
+const hasExpired = ({ expiresAt }) => expiresAt <= Date.now() / 1000;
+function parseFares(fares) {
+    const [distinctFares, malformedCaptures] = [new Map(), []];
+    for (const [index, fare] of fares.entries()) {
+        try {
+            const tap = { type: fare.type, amount: parseUint64(fare.amount, "amount"), tapId: fare.tap_id };
+            distinctFares.set(`${fare.type} ${fare.amount} ${fare.voucher} ${fare.tap_id}`, { voucher: parseVoucher(fare.voucher), tap });
+        }
+        catch (error) {
+            const detail = `fares[${index}] is malformed: ${error.message}`;
+            malformedCaptures.push({ reserve: "", owner: "", number: 0, reference: "", amount: 0n, status: "lost", loss: "invalid", detail });
+        }
+    }
+    return { parsedFares: distinctFares.values(), malformedCaptures };
+}
 export async function captureFares(call, options, fares) {
     const depot = new Depot(call, options.key, new CaptureJournal(options.journal, await options.journal.readLines()));
-    const items = await depot.mergeFares(fares, options.capturesOpenHolds === true);
-    const dueItems = items.filter(({ capture }) => capture.status === "unknown").sort((first, second) => Number(second.capture.amount - first.capture.amount)).values();
+    const { parsedFares, malformedCaptures } = parseFares(fares);
+    const items = await depot.mergeFares(parsedFares, options.capturesOpenHolds === true);
+    const dueItems = items.filter(({ voucher, capture }) => capture.status === "unknown" || (capture.status === "open" && hasExpired(voucher))).sort((first, second) => Number(second.capture.amount - first.capture.amount)).values();
     await Promise.all(Array.from({ length: MAX_CONCURRENT_CAPTURES }, async () => {
-        for (const item of dueItems)
-            await depot.captureVoucher(item).catch((error) => void (item.capture.detail = `${error?.message ?? error}`));
+        for (const item of dueItems) {
+            const resolved = item.capture.status === "open" ? depot.explainExpiredHold(item) : depot.captureVoucher(item);
+            await resolved.catch((error) => void (item.capture.detail = `${error?.message ?? error}`));
+        }
     }));
     await depot.attributeNumbers(items);
     depot.attributeOverdrafts(items);
     const underpaidItems = items.filter(({ tap, capture }) => capture.status === "captured_earlier" && capture.amount < tap.amount && tap.type !== "hold");
     const losses = underpaidItems.map(({ tap, capture }) => ({ ...capture, status: "lost", loss: "second_exit", amount: tap.amount, paymentId: undefined }));
-    return [...items.map(({ capture }) => capture), ...losses];
+    return [...malformedCaptures, ...items.map(({ capture }) => capture), ...losses];
 }
 class Depot {
     call;
@@ -59,8 +77,7 @@ class Depot {
             const { owner, number, reference } = voucher;
             items.push({ voucher, tap, capture: { reserve: await computeReserveAddress(voucher), owner, number, reference, amount: tap.amount, ...state } });
         };
-        for (const fare of new Map(fares.map((fare) => [`${fare.type} ${fare.amount} ${fare.voucher} ${fare.tap_id}`, fare])).values()) {
-            const [voucher, tap] = [parseVoucher(fare.voucher), { type: fare.type, amount: parseUint64(fare.amount, "amount"), tapId: fare.tap_id }];
+        for (const { voucher, tap } of fares) {
             const [detail, key] = [await this.#findInvalidField(voucher, tap), formatVoucherKey(voucher)];
             if (detail)
                 await addItem(voucher, { tap, status: "lost", loss: "invalid", detail });
@@ -69,7 +86,8 @@ class Depot {
         }
         for (const { voucher, taps } of groups.values()) {
             const record = this.journal.getRecord(voucher);
-            for (const result of mergeTaps(taps, record && { type: record.type, amount: record.payment.amount, tapId: record.tap_id }, capturesOpenHolds))
+            const journaled = record && (record.type !== "hold" || record.status === "final") ? { type: record.type, amount: record.payment.amount, tapId: record.tap_id } : undefined;
+            for (const result of mergeTaps(taps, journaled, capturesOpenHolds || record !== undefined))
                 await addItem(voucher, result);
         }
         return items;
@@ -176,8 +194,15 @@ class Depot {
                 capture.isOwnerDishonest = false;
         }
     }
+    async #canBeLate(voucher, epoch = 0) {
+        if (!hasExpired(voucher))
+            return false;
+        const address = await computeRegisterAddress(await computeReserveAddress(voucher), getRegisterIndex(voucher.number));
+        const register = await runCertifiedCall(this.call.context, { signal: this.call.signal }, (call) => call.readAccount(address, epoch)).catch(() => undefined);
+        return !register?.isVerified || isCapturable(voucher, register.nextSequence) || !precedesExpiry(register.checkpoint.cutoffMillis / 1000, voucher);
+    }
     async #recordFinalCapture({ voucher, capture }, record, isOwn) {
-        record = { ...record, late: voucher.expiresAt <= Date.now() / 1000 || undefined };
+        record = { ...record, late: (await this.#canBeLate(voucher, record.epoch)) || undefined };
         const [isFirst, written] = [isOwn && !this.journal.getFinalCapture(voucher) && !this.journal.getJournaledCapture(voucher), this.journal.appendRecord(record)];
         capture.status = "unattributed";
         await Promise.all([written, isFirst && this.#setCaptured(capture, "captured", record.payment)]);
@@ -194,12 +219,18 @@ class Depot {
         }
         return this.#lastEpoch.value;
     }
+    async explainExpiredHold(item) {
+        const open = { ...item.capture };
+        item.capture.status = "unknown";
+        if (!(await this.#explainRefusal(item)) || item.capture.loss === "unfunded")
+            item.capture = open;
+    }
     async #explainRefusal(item, record) {
         const { voucher, tap, capture } = item;
         const getSeconds = (millis = 0) => Math.floor(millis / 1000);
         const journaled = this.journal.getJournaledCapture(voucher);
         const registerCheckpoint = await runCertifiedCall(this.call.context, { timeoutMillis: EXPLANATION_TIMEOUT_MILLIS, signal: this.call.signal }, async (call) => {
-            for (let minCheckpoint = record.epoch ?? 0;;) {
+            for (let minCheckpoint = record?.epoch ?? 0;;) {
                 const { balance, checkpoint, hasCurrentCheckpoint } = await call.readExistingAccount(capture.reserve, minCheckpoint);
                 const register = await call.readAccountOrAbsence(await computeRegisterAddress(capture.reserve, getRegisterIndex(voucher.number)), checkpoint.number);
                 const [balanceCutoffSeconds, nowSeconds] = [getSeconds(checkpoint.cutoffMillis), getSeconds(Date.now())];
@@ -237,7 +268,7 @@ class Depot {
         }).catch(() => undefined);
         const payment = found && (await signCapture(this.#networkId, this.key, voucher, found.payment.amount, found.payment.ranged.lastEpoch));
         if (payment && (await computePaymentId(this.#networkId, payment)) === found.paymentId) {
-            const isOwn = record.status === "pending" && (await computePaymentId(this.#networkId, record.payment)) === found.paymentId;
+            const isOwn = record?.status === "pending" && (await computePaymentId(this.#networkId, record.payment)) === found.paymentId;
             return this.#recordFinalCapture(item, { status: "final", payment, type: tap.type, tap_id: tap.tapId }, isOwn);
         }
         if (this.journal.getJournaledCapture(voucher))

@@ -12,14 +12,14 @@ export function mergeTaps(taps, journaled, capturesOpenHolds) {
     const secondExits = taps.filter((tap) => !isPaidBy(tap, chosen));
     return [{ tap: chosen, status: "unknown" }, ...secondExits.map((tap) => ({ tap, status: "lost", loss: "second_exit" }))];
 }
+export const precedesExpiry = (cutoffSeconds, { expiresAt }) => cutoffSeconds + CHECKPOINT_TIME_MARGIN_SECONDS < expiresAt;
 export function classifyRefusal(voucher, amount, evidence) {
     const { balance, balanceCutoffSeconds, register, registerCutoffSeconds, nowSeconds, grace } = evidence;
-    const precedesExpiry = (cutoffSeconds) => cutoffSeconds + CHECKPOINT_TIME_MARGIN_SECONDS < voucher.expiresAt;
     if (getRegisterExpiry(register) > voucher.expiresAt)
-        return { status: "unattributed", ...(precedesExpiry(registerCutoffSeconds) ? { isOwnerDishonest: true } : { loss: "expired" }) };
+        return { status: "unattributed", ...(precedesExpiry(registerCutoffSeconds, voucher) ? { isOwnerDishonest: true } : { loss: "expired" }) };
     if (!isCapturable(voucher, register))
         return { status: "unattributed" };
     if (getCaptureTime(grace, Math.max(nowSeconds, balanceCutoffSeconds)) >= voucher.expiresAt)
         return { status: "lost", loss: "expired" };
-    return balance < amount ? { status: "lost", loss: "unfunded", isOwnerDishonest: precedesExpiry(balanceCutoffSeconds) } : { status: "unknown" };
+    return balance < amount ? { status: "lost", loss: "unfunded", isOwnerDishonest: precedesExpiry(balanceCutoffSeconds, voucher) } : { status: "unknown" };
 }

@@ -1,0 +1,66 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import * as voltra from "../dist/index.js";
+import { network } from "./fixture.js";
+import { createStorage } from "./memory_storage.js";
+import { operator, startLedger, takeFare } from "./reserve_ledger.js";
+
+const HOUR_SECONDS = 3600;
+
+/** Returns a ledger with a reserve of 2000 for an hour, a hold of 800 and its completion of 275. */
+async function startWithHold(context) {
+  const ledger = await startLedger(context);
+  const wallet = await ledger.openStorage();
+  await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS);
+  const hold = { ...(await takeFare(wallet, 800n)), type: "hold" };
+  return { ledger, wallet, hold, completion: { ...hold, type: "completion", amount: "275", tap_id: voltra.createReference() } };
+}
+
+async function captureWithoutOpenHolds({ gateways }, fare) {
+  const captures = await new voltra.Client({ network, gateways }).captureFares([fare], { key: operator, journal: createStorage() });
+  return captures.map(({ status, loss, isOwnerDishonest }) => [status, loss, isOwnerDishonest && "dishonest"].filter(Boolean).join(" ")).join("; ");
+}
+
+test("KB2340: an open hold is lost after its deadline", async (context) => {
+  const { ledger, hold, completion } = await startWithHold(context);
+  assert.equal(await captureWithoutOpenHolds(ledger, hold), "open");
+  ledger.passSeconds(2 * HOUR_SECONDS);
+  for (const fare of [hold, completion]) assert.equal(await captureWithoutOpenHolds(ledger, fare), "lost expired");
+});
+
+test("KB2340: a hold stays open during the capture grace, whatever the balance is", async (context) => {
+  const { ledger, hold } = await startWithHold(context);
+  ledger.passOutage(2 * HOUR_SECONDS);
+  for (ledger.balance of [2000n, 500n]) assert.equal(await captureWithoutOpenHolds(ledger, hold), "open");
+});
+
+test("KB2341: a capture with a fast clock excuses no overdraft", async (context) => {
+  const [{ ledger, wallet, hold }, journal] = [await startWithHold(context), createStorage()];
+  ledger.passSeconds(2 * HOUR_SECONDS);
+  ledger.clockLagSeconds = 2 * HOUR_SECONDS;
+  assert.equal(await ledger.captureFares([hold], journal), "captured 800");
+  ledger.clockLagSeconds = 0;
+  ledger.passSeconds(1);
+  await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS);
+  ledger.balance = 1000n;
+  assert.equal(await ledger.captureFares([await takeFare(wallet, 1500n)], journal), "lost unfunded 1500 dishonest");
+});
+
+test("KB2342: a completion replaces a refused capture of its hold", async (context) => {
+  const [{ ledger, hold, completion }, journal] = [await startWithHold(context), createStorage()];
+  ledger.balance = 500n;
+  assert.equal(await ledger.captureFares([hold], journal), "lost unfunded 800 dishonest");
+  ledger.balance = 2000n;
+  assert.equal(await ledger.captureFares([completion], journal), "captured 275");
+  assert.equal(await ledger.captureFares([hold], journal), "captured_earlier 275");
+});
+
+test("KB2343: a malformed fare stops no other capture", async (context) => {
+  const { ledger, wallet, hold } = await startWithHold(context);
+  const fares = [{ ...hold, voucher: hold.voucher.slice(0, -4) }, await takeFare(wallet, 200n), { ...hold, amount: "1.5" }, null];
+  const captures = await new voltra.Client({ network, gateways: ledger.gateways }).captureFares(fares, { key: operator, journal: createStorage() });
+  assert.deepEqual(captures.map(({ status, loss, detail }) => [status, loss, detail?.match(/^fares\[\d\] is malformed/)?.[0]].filter(Boolean).join(" ")), [
+    "lost invalid fares[0] is malformed", "lost invalid fares[2] is malformed", "lost invalid fares[3] is malformed", "captured",
+  ]);
+  assert.equal(ledger.balance, 1800n);
+});
