@@ -19,7 +19,8 @@ type depotVectors struct {
 	Merges []struct {
 		Fares               []string
 		Journaled, Expected string
-		CapturesOpenHolds   bool `json:"captures_open_holds"`
+		JournaledStatus     payment.Status `json:"journaled_status"`
+		CapturesOpenHolds   bool           `json:"captures_open_holds"`
 	}
 	Refusals []struct {
 		Balance        uint64
@@ -42,7 +43,7 @@ func TestDepotCapturesOneFareOfAVoucherAndReportsFurtherExits(t *testing.T) {
 	for _, test := range vectors.Merges {
 		d := &depot{network: fareNetwork, key: transportKey}
 		if fare, isJournaled := vectors.Fares[test.Journaled]; isJournaled {
-			d.records = map[payment.Voucher]journalRecord{voucher.Voucher: {Status: payment.StatusFinal, Payment: transportKey.SignCapture(fareNetwork, &voucher.Voucher, fare.Amount, 9), Type: fare.Type, TapID: fare.TapID}}
+			d.records = map[payment.Voucher]journalRecord{voucher.Voucher: {Status: test.JournaledStatus, Payment: transportKey.SignCapture(fareNetwork, &voucher.Voucher, fare.Amount, 9), Type: fare.Type, TapID: fare.TapID}}
 		}
 		var fares []Fare
 		for _, name := range test.Fares {

@@ -7,4 +7,4 @@
 **Fix.** The record of a hold does so only once it is final. A pending one is still resumed first, because it can have applied, and is then reported with its own amount.
 
 **Tests.** `TestCompletionReplacesARefusedCaptureOfItsHold`, `TestCompletionReplacesAPendingCaptureOfItsHoldUnlessThatHasApplied` and KB2342 in `depot_holds.test.js`.
-The journaled fare of `TestDepotCapturesOneFareOfAVoucherAndReportsFurtherExits` had no status, and is now final.
+One case of `testdata/depot_vectors.json` expected the bug for a pending hold. It now has a final one, and three further cases have a pending or a refused one.

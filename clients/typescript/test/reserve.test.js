@@ -43,10 +43,10 @@ test("locks, captures, releases, registers and key records are the published one
 test("a depot merges fares as the Go one does", async (context) => {
   const [client, endorsement] = [await createSilentClient(context), await voltra.signEndorsement(network.id, operator, reserve, 1000n, deadline)];
   const voucher = await voltra.signVoucher(network.id, owner, endorsement, { ...createRequest(800n), number: 0 });
-  for (const { fares, journaled, captures_open_holds: capturesOpenHolds, expected } of depotVectors.merges) {
+  for (const { fares, journaled, journaled_status: journaledStatus = "pending", captures_open_holds: capturesOpenHolds, expected } of depotVectors.merges) {
     const { amount, ...tap } = depotVectors.fares[journaled] ?? {};
     const payment = amount && JSON.parse(voltra.formatPayment(await signCapture(network.id, operator, voltra.parseVoucher(voucher), BigInt(amount), 9)));
-    const options = { key: operator, journal: createStorage(payment ? [JSON.stringify({ status: "pending", payment, ...tap })] : []), capturesOpenHolds, signal: AbortSignal.abort() };
+    const options = { key: operator, journal: createStorage(payment ? [JSON.stringify({ status: journaledStatus, payment, ...tap })] : []), capturesOpenHolds, signal: AbortSignal.abort() };
     const captures = await client.captureFares(fares.map((name) => ({ ...depotVectors.fares[name], voucher })), options);
     assert.equal(captures.map(({ status, loss, amount }) => `${status}${loss ? ` ${loss}` : ""} ${amount};`).join(""), expected);
   }
