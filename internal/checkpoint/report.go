@@ -52,7 +52,7 @@ type Report struct {
 	ClockMillis, SteadyClockMillis uint64
 	// CanLackVotes means that the reporter was vouched for, so an absent vote shows nothing (R15).
 	CanLackVotes bool
-	// CanBeImage means that the reporter lacks recovery.Permissions.HasAllLiveVotes (R15). It exists from wire.Version10 on.
+	// CanBeImage means that the reporter has recovery.Permissions.CanBeImage (R15). It exists from wire.Version10 on.
 	CanBeImage bool
 	Lanes      []LaneReport
 }

@@ -43,14 +43,25 @@ func (m *Machine) isBeyondRetirement(logged *EpochReservation) bool {
 	return boundary != 0 && logged.LastEpoch > m.getFenceEpoch(boundary+successorRecoveryLag)
 }
 
-// isLagging reports whether a validator that has applied checkpoint number can be an old key whose successor votes.
-func (m *Machine) isLagging(number uint64) bool {
+// exceedsLag reports whether handovers are possible, and checkpoint number is over maxLag behind the highest certificate.
+func (m *Machine) exceedsLag(number, maxLag uint64) bool {
 	canHandOver := m.config.Members.UsesLongReservations || !m.parameters.IsSampleComplete()
-	return canHandOver && number < max(m.getHighestNumber(), membership.MaxReplierLag)-membership.MaxReplierLag
+	return canHandOver && number < max(m.getHighestNumber(), maxLag)-maxLag
 }
 
-// IsLagging reports whether this validator has a partial sample, and is over membership.MaxReplierLag checkpoints behind its highest certificate.
-func (m *Machine) IsLagging() bool { return m.isLagging(m.getAppliedNumber()) }
+// isLagging reports whether a validator that has applied checkpoint number can be an old key whose successor votes.
+func (m *Machine) isLagging(number uint64) bool {
+	return m.exceedsLag(number, membership.MaxReplierLag)
+}
+
+// hasReachedLagLimit replaces isLagging in a stale test with informed replies, whose numbers can be one lower than those of other signers.
+func (m *Machine) hasReachedLagLimit(number uint64) bool {
+	return m.exceedsLag(number, membership.MaxReplierLag-1)
+}
+
+// NeedsCatchUp reports whether this validator has a partial sample, and is at least membership.MaxReplierLag checkpoints behind its highest certificate,
+// so that a stale test can omit its reply.
+func (m *Machine) NeedsCatchUp() bool { return m.hasReachedLagLimit(m.getAppliedNumber()) }
 
 // HandleHandover drops what the old keys of peers have sent. boundary is that of the first handover that this validator has just learned of.
 func (m *Machine) HandleHandover(now time.Time, boundary uint64, peers []protocol.ValidatorIndex) {

@@ -57,6 +57,8 @@ type Permissions struct {
 	CanCosign bool
 	// HasAllLiveVotes means that the validator votes, and has all its votes of the live epochs whatever disk it has started on.
 	HasAllLiveVotes bool
+	// CanBeImage means that the disk can lack votes of the live epochs from before this start (R15).
+	CanBeImage bool
 	// NeedsApprovals means that the validator has lost votes, so it states no claim and needs Machine.CheckApprovals (R16).
 	NeedsApprovals bool
 	// FirstOwnEpoch is the first epoch in which this start may seal batches.
@@ -67,7 +69,7 @@ type Permissions struct {
 func (m *Machine) GetPermissions() Permissions {
 	return Permissions{
 		CanStore: m.canStore(), CanVote: m.isVoting(), CanCosign: m.isCosigning(),
-		HasAllLiveVotes: m.hasAllLiveVotes(), NeedsApprovals: m.hasLostVotes(), FirstOwnEpoch: m.firstOwnEpoch,
+		HasAllLiveVotes: m.hasAllLiveVotes(), CanBeImage: m.canBeImage(), NeedsApprovals: m.hasLostVotes(), FirstOwnEpoch: m.firstOwnEpoch,
 	}
 }
 

@@ -141,6 +141,12 @@ func (m *Machine) hasAllLiveVotes() bool {
 	return m.isVoting() && m.getAppliedNumber() >= m.lastLostVoteEpoch && !m.hasLostVotes()
 }
 
+// canBeImage omits the lag that hasAllLiveVotes considers, because that needs no restart.
+func (m *Machine) canBeImage() bool {
+	followsStalledPath := m.stalledEpoch != 0 && m.getClosingEpoch() < m.stalledEpoch+BindingEpochCount
+	return !m.isVoting() || followsStalledPath || m.hasLostVotes()
+}
+
 // DescribeWait tells an operator why the validator does not vote. It returns "" if the validator votes.
 func (m *Machine) DescribeWait() string {
 	switch {

@@ -263,5 +263,6 @@ func TestStalledPathNeedsThreeCheckpointsForAllLiveVotes(t *testing.T) {
 	for count := uint64(1); count <= recovery.BindingEpochCount; count++ {
 		n.waitForCheckpoint(0, 3+count)
 		require.Equal(t, count == recovery.BindingEpochCount, n.replicas[0].recovery.GetPermissions().HasAllLiveVotes, "after %d checkpoints", count)
+		require.Equal(t, count < recovery.BindingEpochCount, n.replicas[0].canBeImage(), "after %d checkpoints", count)
 	}
 }

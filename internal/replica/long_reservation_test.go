@@ -318,8 +318,30 @@ func TestLaggingVotersWithEndedReservationsCompleteAQuorum(t *testing.T) {
 	n.runFor(20 * time.Second)
 	machine := n.replicas[0]
 	require.False(t, machine.recovery.IsReserved(machine.header.Number))
-	require.Equal(t, machine.downloader.GetHighestNumber()-membership.MaxReplierLag, machine.header.Number)
+	require.Equal(t, machine.downloader.GetHighestNumber()-membership.MaxReplierLag+1, machine.header.Number)
 
 	n.isLost = nil
 	n.requireResumption(len(n.disks))
+}
+
+// KB2360: validator 0 restarts. Its stale test needs an informed reply, and that of validator 1, a voter whose reservation has ended.
+func TestLaggingVoterCountsBesideAnInformedReply(t *testing.T) {
+	const laggingIndex, missedCheckpointCount = 1, 50
+	n := newTestNetwork(t, 8)
+	n.hasLongReservations = true
+	for index := range n.replicas {
+		n.startValidator(index)
+	}
+	n.waitForCheckpoint(0, 3)
+	n.isLost = func(next delivery) bool { return (next.from == laggingIndex) != (next.to == laggingIndex) }
+	for range missedCheckpointCount {
+		n.runCheckpointCount(0, 1)
+	}
+	quorum := n.genesis.Parameters.Quorum
+	clear(n.replicas[quorum:])
+	n.stopValidator(0)
+	n.disks[quorum], n.isLost = &testDisk{isStale: true}, nil
+	n.startValidator(0)
+	n.startValidator(quorum)
+	n.requireResumption(quorum)
 }

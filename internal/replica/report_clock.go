@@ -41,7 +41,7 @@ func (r *Replica) observeNetworkClock(now time.Time) {
 func (r *Replica) canBeImage() bool {
 	permissions := r.recovery.GetPermissions()
 	followsGenesis := permissions.FirstOwnEpoch == protocol.FirstBatchEpoch && r.header.Number < recovery.BindingEpochCount
-	return !permissions.HasAllLiveVotes && !followsGenesis
+	return permissions.CanBeImage && !followsGenesis
 }
 
 func (r *Replica) hasExpired(entry *lane.Payment, nowMillis uint64) bool {

@@ -20,7 +20,7 @@ func (r *Replica) GetStatus() Status {
 		Admission: r.gateway.GetAdmission(), HasBacklog: r.queueDelays.HasBacklog(), SilenceAge: r.reads.MeasureSilenceAge(),
 	}
 	status.IsKnownCurrent = r.isVoting() && r.downloader.HasLeftSlowReplay()
-	status.LacksReservation = r.isVoting() && status.HighestCertificate > status.Checkpoint && !r.recovery.IsLagging() && !r.recovery.IsReserved(r.header.Number+1)
+	status.LacksReservation = r.isVoting() && status.HighestCertificate > status.Checkpoint && !r.recovery.NeedsCatchUp() && !r.recovery.IsReserved(r.header.Number+1)
 	switch {
 	case r.conflict != nil:
 		status.State, status.Detail = StateFollowing, r.conflict.Error()

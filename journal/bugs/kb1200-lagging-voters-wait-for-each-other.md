@@ -9,7 +9,7 @@ A cut of 30% for a minute, with a fifth withholding acks, has the same effect.
 
 **Invariant.** A validator that counts for nothing while it lags can catch up without any ack.
 
-**Fix.** A lagging voter applies checkpoints without a reservation. The epochs that it opens are at least two below its highest certificate, so [no later start needs their votes](../../docs/restarts.md#long-reservations). At a lag of 4 it acks again, and needs acks itself.
+**Fix.** A lagging voter applies checkpoints without a reservation. The epochs that it opens are below its highest certificate, so [no later start needs their votes](../../docs/restarts.md#long-reservations). At a lag of 4 it acks again, and at [a lag of 3](kb2360-lagging-voter-beside-an-informed-reply.md) it needs acks itself.
 
 | Alternative | Why not |
 |---|---|

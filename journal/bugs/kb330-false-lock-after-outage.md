@@ -60,7 +60,7 @@ Tests: the four `...WithRegisters` of `internal/replica`, and six mutations.
 
 ### The rule without a register
 
-Run 1 needs images, and an image has restarted. So from wire version 10 on, a report states whether its validator lacks all its live votes, and a validator without a register applies the same rule with those reports counted as votes.
+Run 1 needs images, and an image has restarted. So from wire version 10 on, a report states whether its validator has just taken the stalled path or has lost votes ([KB2362](kb2362-image-flag-after-a-lag.md)), and a validator without a register applies the same rule with those reports counted as votes.
 Run 1 then has four of them, and keeps its payment. After a partition or a pause only the liars have such reports, and they are at most f. The vouched flag could not carry this, because validators with a register must not count it.
 
 A validator could instead apply the rule whenever it has not restarted itself. That covers more outages, but a bystander without the entry would then reject a survivor's payment beside any number of images. It was not built.
