@@ -22,3 +22,15 @@ func TestInformedReplyDoesNotCountBesideAPossibleOldKey(t *testing.T) {
 		require.Equal(t, isPassExpected, f.GetPhase().HasPassed(), "lag %d", lag)
 	}
 }
+
+// KB2361: the old key can itself be informed.
+func TestInformedReplyOfAPossibleOldKeyDoesNotCount(t *testing.T) {
+	for lag, isPassExpected := range map[uint64]bool{membership.MaxReplierLag - 1: true, membership.MaxReplierLag: false} {
+		f := newFixture(t, 131, Config{})
+		quorum := f.parameters.Quorum
+		f.sendReplies(1, quorum-1, Progress{HighestNumber: testStartNumber, AppliedNumber: testStartNumber})
+		f.sendReplies(quorum, quorum, Progress{HighestNumber: testStartNumber, AppliedNumber: testStartNumber - lag, Disk: DiskStaleWithReplies})
+		f.runFor(StalledNetworkTimeout + time.Second)
+		require.Equal(t, isPassExpected, f.GetPhase().HasPassed(), "lag %d", lag)
+	}
+}

@@ -187,7 +187,7 @@ func (m *Machine) countReplies() replyCounts {
 		}
 		if reply.disk == DiskNotStale {
 			counts.currentCount, counts.highestCurrent = counts.currentCount+1, max(counts.highestCurrent, reply.number)
-			if reply.appliedNumber > 0 && m.isLagging(reply.appliedNumber-1) {
+			if m.hasReachedLagLimit(reply.appliedNumber) {
 				counts.nearlyLaggingCount++
 			}
 			if !reply.isVoting {
@@ -202,7 +202,10 @@ func (m *Machine) countReplies() replyCounts {
 			counts.missing = appendNamed(counts.missing, index)
 		}
 		if reply.disk == DiskStaleWithReplies {
-			counts.staleWithRepliesCount, counts.highestStaleWithReplies = counts.staleWithRepliesCount+1, max(counts.highestStaleWithReplies, reply.number)
+			counts.highestStaleWithReplies = max(counts.highestStaleWithReplies, reply.number)
+			if !m.hasReachedLagLimit(reply.appliedNumber) {
+				counts.staleWithRepliesCount++
+			}
 		}
 		if reply.number == backedNumber {
 			overdueTimes = append(overdueTimes, reply.overdueAt)
