@@ -64,7 +64,7 @@ The load average was about 75 while both halves ran. 62 passed, and no safety pr
 | `sustained-processors` | `progress`: 9,500, 10,892 and 10,234 payments/s, where 90% of its ramp's 12,845 are 11,560 (KB24) |
 
 Three passes were narrow: `large-liars` with 1.991 s, `handover-large` with 1.911 s, and `saturation-10` with a p99 of exactly 1.000 s for status 429.
-In `combined-large`, restarting 16 validators at a time beside 26 liars had a p99 of up to 17 s, which is exempt. The cause was not examined.
+In `combined-large`, restarting 16 validators at a time beside 26 liars had a p99 of up to 17 s, which is exempt. Its cause is unknown; [three attempts](bugs/kb25-latency-with-faults.md#a-restart-of-an-eighth-among-liars) in the simulator did not shorten such a restart.
 
 That run also showed an error of the driver. A second handover passed while it waited for the first, so it stopped the new key of a liar as retired, 16 s before the audit. It now follows such a boundary.
 To test that change, `membership` and `combined-large` ran once more, the second on 24 otherwise idle cores. Both passed, with 1.15 s in that first window, so its miss probably came from the shared machine. The count of 62 stands.

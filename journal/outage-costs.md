@@ -93,4 +93,4 @@ The last row would let each faulty leader of the rotation hold back the next thr
 
 - **Attestations** are the largest avoidable load. With `--trust-gateways`, which leaves those of the tills, the period at 15,000/s is 0.9 s and the p50 2.19 s.
   A reduced run understates them, because its requests share datagrams. One signature of each validator on the applied payments, gathered and broadcast once for each checkpoint, would replace them.
-- **Split votes** need two checkpoints, and a retry if both rivals are left out. Without `--vote-at-first-sight`, two such runs had no faulty batcher and no split, and a p99 of 0.5 and 0.6 s.
+- **[Split votes](bugs/kb25-latency-with-faults.md#split-votes)** need two checkpoints, and a retry if both rivals are left out. Without `--vote-at-first-sight`, two such runs had no faulty batcher and no split, and a p99 of 0.5 and 0.6 s.

@@ -23,6 +23,7 @@ A new key that had restarted since its declaration was stale, although the repli
   `TestRestartInTheLastEpochOfAQuorumThatNeedsTheSeatOfAHandover` is expected to fail.
 - *A new key starts from B-2 on, before it has saved a reservation.* Replies of B-2 cannot show that its seat has not begun. With an erased disk it is stale, like any other validator. With an intact one, it could take an ordinary stale test and count toward f as a recent image,
   so this is no proof. That needs the replies of a quorum whose other seats have such keys too, each without the acks of its old key, and was not built.
+  A simpler build counted a candidate's replies up to B-1. A key that restarted at B-2 was then not stale, but neither was one that must be: `TestCandidateKeepsAStaleMarkNearItsBoundary` failed. It was discarded.
 
 **Cost.** Such a bare quorum answers no read from B-5 until the new key votes, which is 10 s after B. That quorum ran only with 12 replicas in virtual time. The simulator found no violation in 40 seeds of two handovers, with double spends and three random faults at each boundary.
 

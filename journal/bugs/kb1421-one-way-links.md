@@ -31,6 +31,8 @@ The routers alone, in virtual time, connected every pair after at most these tim
 **Still open.** A route has at most six relays, so a chain of 9 stays divided. A walk knows no link that a search has not yet passed, so it rarely guesses a long series of one-way links, as in a ring of 8 with no other link.
 A relay's paths must also pass 1,200 bytes, and its binary must have wire version 10.
 
+**Attempt, not kept.** With up to 14 relays, the routers connected chains of 9 and 12 in 3.6 to 5.6 s, but the one-way ring of 8 in none of five seeds within 60 s. That only moves the limit for chains, and takes 16 bytes of each envelope.
+
 Both cases of the finder now pass on real processes. In the full ring, 30 of 30 payments were final within 0.5 s.
 Four more networks ran once each behind a packet filter: a bare quorum of 20 in which one had one neighbor, two halves of 20 with one bridge, 11 with no link in both directions, and a one-way ring of 5.
 Every validator had four more checkpoints within 13 s of the cut, and within 11 s of a kill of all. An erased validator caught up in the last three.

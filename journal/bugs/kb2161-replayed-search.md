@@ -11,5 +11,8 @@ A search now shows a running process only if its delay is within 3 s of the shor
 
 **Still open.** A search from before the earlier process's session names none. After the clock has been set back beyond it, nothing in that search tells it from a new one.
 
+**Failed attempt.** A validator kept the highest ID of a peer's searches without a session, and ignored its repetition. The new process then had its echo after 6.8 s, and the test below passed.
+A relay that alternated two recorded searches still blocked it for all 2 minutes, so the change was discarded. Ignoring lower IDs too would ignore the new process. A fix needs a challenge in the search, which was not built.
+
 **Tests.** `TestReplayedSearchDoesNotReplaceTheEcho`, `TestWithheldSearchesDoNotReplaceTheEcho`, `TestReplayedSearchBlocksNoProcessWithAnEarlierClock`.
 `TestSearchFromBeforeTheSessionBlocksNoProcessWithAnEarlierClock` is expected to fail.

@@ -20,5 +20,8 @@ The reviewer also stopped all validators, now with evidence, in two more ways: t
 They then have the inputs of a validator among leaked keys, which must stop. Only the vouch tells the two apart, and no checkpoint records it.
 If the restored network is still before that boundary, it cannot tell the change from one that it has missed ([KB1411](kb1411-archive-behind-a-change.md)).
 
+**Failed attempt.** A validator stopped with a conflict once f+1 members of its own configuration still sent messages of the previous one, 10 s after its first notice to each. That needs no earlier key, and the returning validator then reported the fork.
+But honest members look the same if they receive nothing. With 2 of 6 or 3 of 10 validators in that state across a change, all others stopped with a false conflict within 60 s of virtual time. The change was discarded.
+
 **Tests.** `TestOneValidatorWithALostChangeStopsNoOther`, `TestChangeThatOverAFifthShowIsAConflictAndIsNotStored`, `TestStoredChangeOfAnotherHistoryIsAConflictAndIsNotPassedOn`, `TestArchiveSuppliesItsChangesOnlyWhenTheLedgerNeedsThem`, `TestObserverStatusOmitsAStaleMarkThatHasBeenCleared`.
 `TestLostChangeOfOneValidatorAtATimeStopsNoOther` has the two holders. `TestValidatorWithALostChangeReportsTheFork` and `TestErasedValidatorBesideALostChangeStopsNoOther` are expected to fail.

@@ -74,3 +74,33 @@ There the statuses pass the queue of the uplink, so they show no delay, and the 
 A router's queue also delays the statuses, so the real case already has that signal.
 
 **Expected failure.** `TestUplinksWith70PercentOfTheUsualTrafficKeepTheLatency`.
+
+## Split votes
+
+**Attempts, not kept.** Two builds ended the grace period of an epoch with a split vote after 300 ms, instead of after half of it. `TestRoundsSettleDoubleSpendsThatLiarsSplit` has the first figures.
+The reduced run has 208 validators, 300 payments/s, 20% double spends and a fifth on the losing side. Each figure is a p99 of a single run.
+
+| The grace period ends early | Double spends of the test | All other payments of the reduced run |
+|---|---|---|
+| Unchanged | 6.1 s | 1.07 s |
+| At any split vote | 1.4 s | 1.49 s |
+| Only if the closing epoch is decided | 1.9 s; seeds 2 to 4 have 2.1, 2.3 and 1.9 s | 1.07 s |
+
+The first lets double spends slow other payments. The second still misses 2 s in two of four seeds, and ends the epoch before a batcher must have left it, which was not measured at peak load.
+Both fail `TestGracePeriodEndsEarlyOnlyIfACheckpointIsNeeded`.
+
+## A restart of an eighth among liars
+
+These are single runs of `TestRestartOfAnEighthAmongLiarsKeepsTheLatency`, with 28 payments each.
+
+| Run | p99 |
+|---|---|
+| Unchanged | 3.97 s |
+| Without the restart | 1.08 s |
+| Without liars | 0.48 s |
+| The faulty fifth crashes, censors or floods | 1.52, 3.19 and 5.42 s |
+| Attempt: a leader awaits missing reports for at most a sixteenth of the view timeout | 3.97 s |
+| Attempt: half of the view timeout | 3.97 s |
+| Attempt: half of the epoch interval | 4.33 s |
+
+So the delay needs both the restart and liars that keep running, and neither timeout of a leader causes it. No attempt was kept.

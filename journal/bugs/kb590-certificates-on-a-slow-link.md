@@ -14,11 +14,15 @@ The ping now follows 2.5 s of silence, and its timeout is shorter by as much, so
 | `FetchReceipt` | None in 20 s | None in 20 s | 16.6 s |
 | `ComputeLastEpoch` | Not run | None in 20 s | 16.4 s |
 
-**Open.** That exceeds the default timeout, so a slow till still makes its requests without `last_epoch`. Neither option was built, because each changes a safety rule:
+**Open.** That exceeds the default timeout, so a slow till still makes its requests without `last_epoch`. Neither of these options was built, because each changes a safety rule:
 
 | Option | Obstacle |
 |---|---|
 | Verify a header by the commit votes of the terminal's own order, as a batch certificate does with 5.5 kB | Balances and sale starts would rest on a sample instead of a quorum (R22, R24) |
 | Take `last_epoch` from the gateways' claims | A low one lets former validators prove a payment of that sale (R22) |
+
+**Attempt, not kept.** A Go client accepted f+2 signers instead of a quorum, and the test's gateway sent only those 402 of 1,201. Within the fault bound, one of them is honest and has applied the header, as in [KB710](kb710-spend-proof-after-a-change.md).
+`FetchReceipt` then took 7.9 s and `ComputeLastEpoch` 7.5 s, and both tests of the default timeout passed. But 402 leaked keys of any configuration then forge a receipt, which widens [KB821](kb821-keys-of-former-validators.md) (c) from three fifths of the keys to one.
+`TestChainFollowsACompleteTurnoverAndKeepsEveryConfiguration` failed for that reason. It changes a safety rule, and has had no review.
 
 **Tests.** `TestReceiptOnASlowLinkIsFetchedOnce`, `TestLastEpochOnASlowLinkNeedsOneCertificate`, `slow_link.test.js`. `TestLastEpochOnASlowLinkFitsTheDefaultTimeout` and `TestReceiptOnASlowLinkFitsTheDefaultTimeout` are expected to fail.
