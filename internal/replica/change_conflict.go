@@ -24,7 +24,9 @@ func (s *Supervisor) recordContradiction(from membership.PeerID, change *members
 	if state.contradictingPeers == nil {
 		state.contradictingPeers = map[membership.PeerID]time.Time{}
 	}
-	maps.DeleteFunc(state.contradictingPeers, func(_ membership.PeerID, claimedAt time.Time) bool { return s.now.Sub(claimedAt) > contradictionLifetime })
+	maps.DeleteFunc(state.contradictingPeers, func(_ membership.PeerID, claimedAt time.Time) bool {
+		return s.now.Sub(claimedAt) > contradictionLifetime
+	})
 	if state.contradictingPeers[from] = s.now; len(state.contradictingPeers) > s.scope.members.Parameters.FaultyCount {
 		s.stopWithChangeConflict(change)
 	}

@@ -35,8 +35,6 @@ type handshakeEvent struct {
 	remote  *peer
 	packet  []byte
 	isFresh bool // the initiation has the peer's highest timestamp so far
-	// isFromConfiguredAddress means that the initiation has come directly from a configured address of remote.
-	isFromConfiguredAddress bool
 }
 
 // handshakeProgress is the handshaker's state for one peer. Times are uptimes.
@@ -193,7 +191,7 @@ func (h *handshaker) answerInitiation(now time.Duration, event handshakeEvent, p
 	if existing, isConfirmed := remote.findSession(getSessionID(event.packet)); existing != nil {
 		for _, answered := range progress.answered {
 			if !isConfirmed && bytes.Equal(answered.initiation, event.packet) {
-				h.sendResponse(event, answered.response)
+				h.sender.enqueueControl(remote.index, answered.response)
 			}
 		}
 		return
@@ -209,11 +207,7 @@ func (h *handshaker) answerInitiation(now time.Duration, event handshakeEvent, p
 	}
 	progress.answered[slot].initiation, progress.answered[slot].response = event.packet, response
 	remote.unconfirmed[slot].Store(accepted)
-	h.sendResponse(event, response)
-}
-
-func (h *handshaker) sendResponse(initiation handshakeEvent, response []byte) {
-	h.sender.submitControl(controlPacket{to: initiation.remote.index, data: response, answersConfiguredAddress: initiation.isFromConfiguredAddress})
+	h.sender.enqueueControl(remote.index, response)
 }
 
 // startLookup resolves the host name of remote in the background. It runs with every handshake and

@@ -155,17 +155,14 @@ func (r *receiver) handleHandshakePacket(packet []byte, isRelayed bool) (isValid
 		r.counters.rateLimitDropCount.Add(1)
 		return true
 	}
-	event := handshakeEvent{remote: remote, packet: bytes.Clone(packet), isFresh: isFresh}
 	if packet[0] == packetInitiation {
 		state.highestTimestamp = max(state.highestTimestamp, getTimestamp(packet))
 		if !isRelayed {
-			source := r.socket.getSource(r.packetIndex)
-			r.recordSource(remote, source)
-			event.isFromConfiguredAddress = remote.isConfigured(r.socket.encodeAddress(source))
+			r.recordSource(remote, r.socket.getSource(r.packetIndex))
 		}
 	}
 	select {
-	case r.handshaker.events <- event:
+	case r.handshaker.events <- handshakeEvent{remote: remote, packet: bytes.Clone(packet), isFresh: isFresh}:
 	default:
 		r.counters.receiveDropCount.Add(1)
 	}

@@ -73,9 +73,8 @@ func (p *peer) canRelay() bool {
 
 // relayHandshake also sends packet along the route to remote, if there is one. The relays choose the process that gets it,
 // and no session opens without it. So a route is an alternate address: it needs an outage, and dropAlternates ends its sessions.
-// A response that answersConfiguredAddress needs no outage, because only the process that has sent its initiation can use it.
-func (s *sender) relayHandshake(now time.Duration, remote *peer, packet []byte, answersConfiguredAddress bool) {
-	if route := remote.findRoute(); route != nil && (answersConfiguredAddress || s.needsAlternates()) {
+func (s *sender) relayHandshake(now time.Duration, remote *peer, packet []byte) {
+	if route := remote.findRoute(); route != nil && s.needsAlternates() {
 		remote.hasRelayedHandshake.Store(true)
 		s.emitEnvelope(now, route, packet)
 	}

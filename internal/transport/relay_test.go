@@ -126,29 +126,6 @@ func TestPeerBehindACutLinkConnectsWithoutAnOutage(t *testing.T) {
 	require.Eventually(t, func() bool { return remote.current.Load() != nil }, 2*time.Second, 10*time.Millisecond, "no session opens along the route")
 }
 
-// KB2066. The datagrams of validator 1 reach validator 0, which has no outage.
-func TestPeerBehindAOneWayLinkConnectsWithoutAnOutage(t *testing.T) {
-	configs := createCutConfigs(t, 3, 0, cutRingLinks(3, 1))
-	configs[0].NeedsAlternates = func() bool { return false }
-	configs[1].NeedsAlternates = configs[0].NeedsAlternates
-	transports := startTransports(t, configs)
-	waitUntil(t, "a session opens", func() bool { return transports[0].peers[1].current.Load() != nil })
-	exchangeMessages(t, transports[0], transports[1])
-}
-
-// KB2060. The initiations of the second process of validator 2 reach validator 0, which has another address for it.
-func TestInitiationFromAnotherAddressGetsNoRelayedResponse(t *testing.T) {
-	configs := createConfigs(t, 3)
-	configs[0].NeedsAlternates = func() bool { return false }
-	configs[2].Peers = slices.Clone(configs[2].Peers)
-	configs[2].Peers[2].Address = reserveAddress(t)
-	configs[1].Peers = configs[2].Peers
-	transports := startTransports(t, configs)
-	remote, observer := &transports[0].peers[2], &transports[2].peers[0]
-	waitUntil(t, "both sides have a route", func() bool { return remote.findRoute() != nil && observer.findRoute() != nil })
-	require.Never(t, func() bool { return remote.current.Load() != nil || observer.current.Load() != nil }, 2*time.Second, 10*time.Millisecond)
-}
-
 func TestTunnelRetransmitsLostSegments(t *testing.T) {
 	transports := startTransports(t, createCutConfigs(t, 3, 1, func(from, to int) bool { return from+to != 1 }))
 	exchangeMessages(t, transports[0], transports[1])

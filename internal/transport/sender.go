@@ -35,8 +35,6 @@ type controlPacket struct {
 	address *socketAddress // of frame
 	hops    hopList
 	frames  []byte
-	// answersConfiguredAddress means that data is the response to an initiation that has come directly from a configured address.
-	answersConfiguredAddress bool
 }
 
 // submissions is the work that other goroutines pass to the sender goroutine.
@@ -194,7 +192,7 @@ func (s *sender) sendControl(now time.Duration, control controlPacket) {
 	case control.hops != nil:
 		s.emitEnvelope(now, control.hops, control.data)
 	case control.data != nil:
-		s.relayHandshake(now, remote, control.data, control.answersConfiguredAddress)
+		s.relayHandshake(now, remote, control.data)
 		// Only probes, which need a session, show which address is reachable.
 		for _, address := range remote.listAddresses() {
 			s.emitPacket(now, control.to, address, append(s.reservePacket(), control.data...))

@@ -10,6 +10,6 @@ The standby of the finder's script then did not vote in 45 s (one run).
 
 **Rejected.** An envelope could name the target's address, but a faulty relay would ignore it.
 
-**Cost and limit.** [KB2066](kb2066-restart-behind-cut-links.md), whose fix exempts the response to an initiation from a configured address. The rule does not cover a copy of a process's memory, which has the keys of the open sessions.
+**Cost and limit.** [KB2066](kb2066-restart-behind-cut-links.md). The rule does not cover a copy of a process's memory, which has the keys of the open sessions.
 
 **Tests.** `TestRelayConnectsASecondProcessOnlyDuringAnOutage`, `TestSecondProcessDoesNotReplaceTheEcho` and three mutations.

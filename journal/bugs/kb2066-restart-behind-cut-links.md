@@ -1,6 +1,6 @@
 # KB2066: a validator that starts behind cut links stays unconnected
 
-**Fixed for a link that passes one direction. Found by** a model, as the cost of the fix of [KB2060](kb2060-relay-connects-second-process.md). The release dce93572, which has no relays, behaves the same.
+**Open. Found by** a model, as the cost of the fix of [KB2060](kb2060-relay-connects-second-process.md). The release dce93572, which has no relays, behaves the same.
 
 **Symptom.** With 10 validators and 40% of the directions cut, an erased one did not vote until the repair. The payments at it, a tenth of all, were late, where the first version of the relays had none late (one run each).
 
@@ -8,12 +8,7 @@
 If the quorum needs that validator, its peers have an outage, and connect.
 
 **Attempt.** The first version of the relays opened sessions at any time, which caused KB2060.
+For a link that passes one direction, a second build let a response take a route if its initiation had come directly from a configured address. Its test of a one-way link passed.
+It was undone, because a faulty validator that forges that address could then connect a second process, and a delay is better than that.
 
-**Fix.** A response takes a route at any time if its initiation has come directly from a configured address. Only the process with that initiation's ephemeral key can use it, whichever process the relays choose.
-In the other direction, the started validator has an outage, and so relays its initiation. The run with 10 processes was not repeated.
-
-**Limit.** The fix relies on the source address. A faulty validator that can forge it, and has the initiation of a second process, can connect that process while the first does not answer.
-
-**Still open.** If both directions are cut, nothing shows which process has the configured address.
-
-**Tests.** `TestPeerBehindAOneWayLinkConnectsWithoutAnOutage`, and `TestInitiationFromAnotherAddressGetsNoRelayedResponse` with a mutation. `TestPeerBehindACutLinkConnectsWithoutAnOutage` is expected to fail.
+**Test.** `TestPeerBehindACutLinkConnectsWithoutAnOutage` is expected to fail.
