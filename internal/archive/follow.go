@@ -82,14 +82,15 @@ func (a *Archive) advanceState(source Source) (hasAdvanced bool, err error) {
 	if err := a.compareHistory(source, current.spans); err != nil {
 		return false, err
 	}
+	if err := a.checkChanges(current); err != nil {
+		a.readWarningLimiter.Do(func() { a.options.Logger.Warn("archiving waits for a peer to supply a change", "error", err) })
+		return false, nil
+	}
+	// This follows the check, which also fails for a change that the archived checkpoints contradict.
 	if a.membership.GetLatest().Number > 0 && a.canWrite() {
 		if err := a.changeFiles.RepairFiles(); err != nil {
 			return false, err
 		}
-	}
-	if err := a.checkChanges(current); err != nil {
-		a.readWarningLimiter.Do(func() { a.options.Logger.Warn("archiving waits for a peer to supply a change", "error", err) })
-		return false, nil
 	}
 	newest := current.getNewestSpan()
 	last := newest.last

@@ -26,7 +26,7 @@ type Repairer struct {
 	recheckedAt                    time.Time
 }
 
-// RepairFiles checks the changes that are new since its last call, and one earlier change. It writes each file that is missing or damaged.
+// RepairFiles checks the changes that are new since its last call, and one earlier change. It writes each file that is missing, damaged, or of another history.
 func (r *Repairer) RepairFiles() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -47,11 +47,11 @@ func (r *Repairer) RepairFiles() error {
 func (r *Repairer) repairFile(number uint64) error {
 	path := getPath(r.Parent, number)
 	encoded, _ := readChange(r.Parent, number)
-	if change, err := membership.DecodeChange(r.History.GetLatest().NetworkID, encoded); err == nil && change.Configuration.Number == number {
+	if change, err := membership.DecodeChange(r.History.GetLatest().NetworkID, encoded); err == nil && change.Configuration.Hash == r.History.GetChange(number).Configuration.Hash {
 		return nil
 	}
 	if _, err := os.Stat(path); err == nil || number <= r.checkedNumber {
-		r.Logger.Warn("a change of the membership is damaged or missing on disk, and is written again", "path", path)
+		r.Logger.Warn("a change of the membership is damaged, missing or of another history on disk, and is written again", "path", path)
 	}
 	if err := SaveChange(r.Parent, r.History.GetChange(number)); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
