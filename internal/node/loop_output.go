@@ -12,6 +12,7 @@ import (
 // heldOutput must not leave the process before the log is durable up to position (R4).
 type heldOutput struct {
 	position  uint64
+	heldAt    time.Time
 	messages  []protocol.Message
 	replies   []gateway.Reply
 	finalized []finality.Finalized
@@ -49,6 +50,7 @@ func (l *eventLoop) dispatchOutput() error {
 	if needsSync {
 		l.held = append(l.held, heldOutput{
 			position:  position,
+			heldAt:    time.Now(),
 			messages:  slices.Clone(output.SyncedMessages),
 			replies:   replies,
 			finalized: slices.Clone(output.Finalized),
@@ -112,6 +114,10 @@ func (l *eventLoop) releaseDurableOutput() error {
 		}
 		l.sendMessages(held.messages)
 		if len(held.replies)+len(held.finalized) > 0 {
+			holdDuration := time.Since(held.heldAt) // Other gateways need not have waited.
+			for index := range held.finalized {
+				held.finalized[index].Age += holdDuration
+			}
 			l.host.publishOutcomes(held.replies, held.finalized)
 		}
 		for _, answer := range held.accounts {

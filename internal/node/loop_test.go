@@ -135,18 +135,23 @@ func (f *loopFixture) sendMessages(messages []protocol.Message) {
 	}
 }
 
-func (f *loopFixture) routeMessage(time.Time, transport.Received) bool       { return true }
-func (f *loopFixture) handleApplied(time.Time, []*ledger.Transition)         { f.addEvent("applied") }
-func (f *loopFixture) publishOutcomes([]gateway.Reply, []finality.Finalized) { f.addEvent("outcomes") }
-func (f *loopFixture) publishBatches([]*lane.Batch)                          {}
-func (f *loopFixture) takeRequestLoad() admission.HostLoad                   { return admission.HostLoad{} }
-func (f *loopFixture) SetHostLoad(admission.HostLoad)                        {}
-func (f *loopFixture) publishStatus(time.Time, replica.Status)               {}
-func (f *loopFixture) checkSuspend() bool                                    { return f.wasSuspended.Swap(false) }
-func (f *loopFixture) HandleSuspend()                                        { f.addEvent("suspend") }
-func (f *loopFixture) AppendRecords([]protocol.Record) error                 { return nil }
-func (f *loopFixture) SyncRecords() error                                    { return <-f.syncResults }
-func (f *loopFixture) DropRecordsThrough(uint64) error                       { return nil }
+func (f *loopFixture) routeMessage(time.Time, transport.Received) bool { return true }
+func (f *loopFixture) handleApplied(time.Time, []*ledger.Transition)   { f.addEvent("applied") }
+func (f *loopFixture) publishOutcomes(_ []gateway.Reply, finalized []finality.Finalized) {
+	f.addEvent("outcomes")
+	if len(finalized) > 0 && finalized[0].Age > 0 {
+		f.addEvent("age " + finalized[0].Age.String())
+	}
+}
+func (f *loopFixture) publishBatches([]*lane.Batch)            {}
+func (f *loopFixture) takeRequestLoad() admission.HostLoad     { return admission.HostLoad{} }
+func (f *loopFixture) SetHostLoad(admission.HostLoad)          {}
+func (f *loopFixture) publishStatus(time.Time, replica.Status) {}
+func (f *loopFixture) checkSuspend() bool                      { return f.wasSuspended.Swap(false) }
+func (f *loopFixture) HandleSuspend()                          { f.addEvent("suspend") }
+func (f *loopFixture) AppendRecords([]protocol.Record) error   { return nil }
+func (f *loopFixture) SyncRecords() error                      { return <-f.syncResults }
+func (f *loopFixture) DropRecordsThrough(uint64) error         { return nil }
 
 func castVote(name string) func(*replica.Output) {
 	return func(output *replica.Output) {
@@ -186,6 +191,21 @@ func TestOutputWaitsForItsRecords(t *testing.T) {
 		}
 		f.runScript(func(output *replica.Output) { output.SendAfterSync([]byte("status"), peerIndex) })
 		f.expectEvents("send status") // No record is unsynced, so no fsync is needed.
+	})
+}
+
+// KB2309. Other gateways have reported the payment meanwhile.
+func TestAgeOfAFinalPaymentIncludesItsWaitForTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startLoopFixture(t)
+		f.runScript(func(output *replica.Output) {
+			output.AppendRecord(2, 1, []byte("decision"))
+			output.Finalized = append(output.Finalized, finality.Finalized{Age: time.Second})
+		})
+		f.expectEvents()
+		time.Sleep(2 * time.Second)
+		f.syncResults <- nil
+		f.expectEvents("outcomes", "age 3s")
 	})
 }
 

@@ -1,0 +1,9 @@
+# KB2309: a gateway with a stalled disk omitted the mark of a repeat
+
+**Found by** a model tester, on five validator processes. With stalls of 2 s, 109 of 797 second requests lacked the mark, so two tills accepted one payment.
+
+**Cause.** A payment's age was computed at its decision, and applied when the log had been synced. The wait for the disk was missing.
+
+**Fix.** The event loop adds that wait.
+
+**Test.** `TestAgeOfAFinalPaymentIncludesItsWaitForTheLog`.
