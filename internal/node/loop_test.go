@@ -26,6 +26,7 @@ const selfIndex, peerIndex = 0, 1
 
 // loopFixture runs an event loop, and is its Machine, its host and its log. It lists what it sees as events.
 type loopFixture struct {
+	finalAge    atomic.Int64 // of the last published payment
 	t           *testing.T
 	received    chan []transport.Received
 	submissions chan gateway.Submission
@@ -139,8 +140,8 @@ func (f *loopFixture) routeMessage(time.Time, transport.Received) bool { return 
 func (f *loopFixture) handleApplied(time.Time, []*ledger.Transition)   { f.addEvent("applied") }
 func (f *loopFixture) publishOutcomes(_ []gateway.Reply, finalized []finality.Finalized) {
 	f.addEvent("outcomes")
-	if len(finalized) > 0 && finalized[0].Age > 0 {
-		f.addEvent("age " + finalized[0].Age.String())
+	for _, final := range finalized {
+		f.finalAge.Store(int64(final.Age))
 	}
 }
 func (f *loopFixture) publishBatches([]*lane.Batch)            {}
@@ -205,7 +206,10 @@ func TestAgeOfAFinalPaymentIncludesItsWaitForTheLog(t *testing.T) {
 		f.expectEvents()
 		time.Sleep(2 * time.Second)
 		f.syncResults <- nil
-		f.expectEvents("outcomes", "age 3s")
+		synctest.Wait()
+		if age := time.Duration(f.finalAge.Load()); age != 3*time.Second {
+			t.Errorf("the age is %v, expected 3s", age)
+		}
 	})
 }
 

@@ -4,6 +4,6 @@
 
 **Cause.** A payment's age was computed at its decision, and applied when the log had been synced. The wait for the disk was missing.
 
-**Fix.** The event loop adds that wait.
+**Fix.** The event loop adds that wait. In one run of the tester's script, none of 813 second requests at that gateway lacked the mark, and 2 of 303 new payments had it ([KB1506](kb1506-missing-repeat.md)).
 
 **Test.** `TestAgeOfAFinalPaymentIncludesItsWaitForTheLog`.
