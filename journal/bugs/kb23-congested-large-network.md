@@ -208,6 +208,20 @@ That variant also had seeds 51 to 55 in time with a silent fifth, after a cut an
 
 **Tests.** `TestLaneIsWastefulWhileOverAFifthOfItsEntriesAreSuspended`. `TestClosingEpochStaysOpenWhileTheQuorumIsLate` now expects the batchers to stay with f + 1 late members, and to leave with f.
 
+### The scenarios on a busy machine
+
+These runs had 10 of 32 virtual cores, and other work filled the rest. No safety promise failed. **They do not show that `promises --long` passes.**
+
+| Run | Result |
+|---|---|
+| The 55 scenarios that can share cores, six at a time, shortly before the last changes of the rules | 38 pass. `latency` or `overload` fails in `combined`, `kill-8-batchers`, `kill-all`, `kill-batchers`, `kill-during-image`, `kill-fifth`, `membership`, `random`, `restored-beyond-quorum`, `retail`, `rolled-back-disks`, `rolling-restart`, `rolling-upgrade`, `spam-lanes`, `state-sync`, `sustained-lanes` and `sync-flood`. `sustained-lanes` also fails `progress` |
+| The 12 shorter ones of those, four at a time, at 2f94f5ab. The hypervisor took up to 14% of the time | Only `kill-fifth`, `rolled-back-disks` and `rolling-restart` pass |
+| `kill-batchers` and `sync-flood`, while it took at most 1% | Both pass, with a p99 of at most 1.02 and 0.28 s |
+| `saturation-10`; `saturation-5`, each alone | Both fail `overload`: 49% and 58% of the surge got no answer |
+
+Different networks were slow in the same seconds, so the machine is the likely cause of the first two rows. No run of earlier code confirms that.
+`spam-processors` was interrupted. `sustained-processors`, the five large scenarios and `--reduced` were not run.
+
 ## Cost without a fault
 
 Three alternating runs of `voltra-lab bench --validators 5 --rate 15000 --seconds 10 --warm-up 3s --timeout 5s`, on 32 idle cores, show no cost of the windows and the other fixes up to 56af4a96. Every payment was final.
