@@ -6,4 +6,6 @@
 
 **Fix** (`recovery/staleness.go`). The limit applies to informed replies too. Their numbers still raise the highest one. A stale validator needs no reservation to catch up.
 
+The review doubts that any run reaches this or KB2220: a commit vote for B follows a prepare quorum that has stored B-1, so an informed signer's own replies would give it B-1. Nobody has checked that, so the limit stays.
+
 **Test.** `TestInformedReplyOfAPossibleOldKeyDoesNotCount`, and its mutation.

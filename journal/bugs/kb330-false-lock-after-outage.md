@@ -72,7 +72,7 @@ Users keep the promise for survivors, because a lost final payment is worse than
 A first start at the genesis does not set the bit, as it retains no locks either. The first version did, and the changed bytes alone failed `TestStatusesDoNotSustainACongestion` with 130 validators.
 That test has little margin: without the change, its slowest payment took 6.8 to 9.9 s of the permitted 10 s in seeds 1 to 4, and one of seed 3 timed out.
 
-**Cost.** A bit in the report. The wait below now also exists without registers. Standbys that share over f keys have not restarted in the eyes of the others, so a survivor of theirs can lose an expired payment ([KB5](kb05-duplicate-key.md)).
+**Cost.** A bit in the report. The wait below now also exists without registers. Standbys and resumed memory snapshots of over f keys have not restarted in the eyes of the others, so a survivor of theirs can lose an expired payment ([KB5](kb05-duplicate-key.md)).
 
 Tests: `TestFaultyLeaderChargesNoExpiredPaymentAfterAPause`, `TestPossibleImagesConfirmAProvisionalEntry` and four mutations.
 
