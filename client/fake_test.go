@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -333,10 +335,13 @@ func (f *fakeNetwork) dropResponse(writer http.ResponseWriter, request *http.Req
 }
 
 // handlerTransport calls the handler that a URL's host names, without sockets, so that tests can
-// run in the virtual time of testing/synctest.
+// run in the virtual time of testing/synctest. A nil handler refuses the connection.
 type handlerTransport map[string]http.HandlerFunc
 
 func (h handlerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if h[request.URL.Host] == nil {
+		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: syscall.ECONNREFUSED}
+	}
 	recorder := httptest.NewRecorder()
 	h[request.URL.Host](recorder, request)
 	if err := request.Context().Err(); err != nil {

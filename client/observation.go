@@ -5,6 +5,8 @@ package client
 import (
 	"context"
 	"errors"
+	"net"
+	"net/http"
 	"time"
 
 	"voltra.dev/voltra/internal/failover"
@@ -21,7 +23,8 @@ const (
 	claimUnreachable claimSet = 1 << iota
 	claimForgotten
 	claimPending
-	claimDenied // The payer cannot create the key record that is the payee.
+	claimDenied  // The payer cannot create the key record that is the payee.
+	claimStopped // Accompanies claimUnreachable after a failure that is no timeout, so the gateway is not merely slow.
 )
 
 const codeKeyRecordDenied = "key_record_denied"
@@ -73,6 +76,8 @@ func (s *submission) recordClaim(now time.Time, gateway int, result *reply) {
 		s.claims[gateway] = claimForgotten
 	case result.answer.Kind == failover.AnswerPending:
 		s.claims[gateway] = claimPending
+	case isGatewayStopped(result.err):
+		s.claims[gateway] = claimUnreachable | claimStopped
 	case rankCause(result.err) < connectedRank:
 		s.claims[gateway] = claimUnreachable
 	default:
@@ -83,7 +88,19 @@ func (s *submission) recordClaim(now time.Time, gateway int, result *reply) {
 	if s.endTime.IsZero() && (isDenied || s.endsAt&claimUnreachable != 0 && s.countClaims(claimForgotten) >= confirmingCount) {
 		s.endTime = now.Add(archiveTimeout)
 		time.AfterFunc(archiveTimeout, s.wakeCaller)
+		if s.onArchiveWait != nil {
+			s.onArchiveWait()
+		}
 	}
+}
+
+// isGatewayStopped reports whether err is a failure to connect, of the client or of the gateway's proxy.
+func isGatewayStopped(err error) bool {
+	if failure, hasStatus := errors.AsType[*statusError](err); hasStatus {
+		return failure.Status == http.StatusBadGateway && !failure.showsConnection()
+	}
+	failure, isOperation := errors.AsType[*net.OpError](err)
+	return isOperation && failure.Op == "dial" && !failure.Timeout()
 }
 
 func (s *submission) countClaims(selected claimSet) (count int) {
@@ -97,7 +114,11 @@ func (s *submission) countClaims(selected claimSet) (count int) {
 
 // hasExhaustedGateways reports whether further requests are unlikely to get an outcome. It requires the mutex.
 func (s *submission) hasExhaustedGateways(now time.Time) bool {
-	return len(s.claims) > 0 && (s.countClaims(s.endsAt) >= min(len(s.client.config.Gateways), maxQueryGatewayCount) ||
+	endsAt := s.endsAt
+	if s.skipsStoppedGateways && s.countClaims(claimForgotten) >= s.client.countConfirmingGateways() {
+		endsAt |= claimStopped
+	}
+	return len(s.claims) > 0 && (s.countClaims(endsAt) >= min(len(s.client.config.Gateways), maxQueryGatewayCount) ||
 		s.countClaims(s.endsAt&claimPending) >= s.client.countConfirmingGateways() || !s.endTime.IsZero() && !now.Before(s.endTime))
 }
 

@@ -138,3 +138,39 @@ func TestSlowArchiveRefutesTheReceiptOfALostSale(t *testing.T) {
 		requireRefundError(t, f.openWallet(t, getWalletPath(t), f.serveHonestly, slowArchive), f.newRefund(350, "a", 100), "has replaced checkpoint")
 	})
 }
+
+// measureOldRefunds returns the duration of two refunds of a forgotten sale, the second without its receipt.
+func (f *fakeNetwork) measureOldRefunds(t *testing.T, thirdGateway http.HandlerFunc) time.Duration {
+	wallet, startTime := f.openWallet(t, getWalletPath(t), f.serveHonestly, f.serveHonestly, thirdGateway), time.Now()
+	requireRefund(t, wallet, f.newRefund(350, "a", 100), false)
+	further := f.newRefund(350, "b", 100)
+	further.Receipt = nil
+	requireRefund(t, wallet, further, false)
+	return time.Since(startTime)
+}
+
+// KB2381.
+func TestStoppedGatewayDelaysNoRefundOfAnOldSale(t *testing.T) {
+	for _, stopped := range []http.HandlerFunc{nil, serveBadGateway} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			require.Less(t, f.measureOldRefunds(t, stopped), time.Second)
+		})
+	}
+}
+
+// KB2381.
+func TestSlowArchiveBesideAStoppedGatewayRefutesALostSale(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		slowArchive := routeRequests("/v1/checkpoints/", delayRequests(1200*time.Millisecond, newFakeNetworkOf(f.members).serveHonestly), f.serveHonestly)
+		requireRefundError(t, f.openWallet(t, getWalletPath(t), nil, f.serveHonestly, f.serveHonestly, slowArchive), f.newRefund(350, "a", 100), "has replaced checkpoint")
+	})
+}
+
+func TestSilentGatewayDelaysNoRefundOfAnOldSale(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2382", "the refunds have waited for the silent gateway") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		require.Less(t, f.measureOldRefunds(t, serveNothing), 2*time.Second, "the refunds have waited for the silent gateway")
+	})
+}

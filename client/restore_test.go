@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -266,5 +267,78 @@ func TestRunningClientReadsAnAccountAfterARestore(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, restored.IsVerified)
 		require.Less(t, restored.Checkpoint.Number, lost.Checkpoint.Number)
+	})
+}
+
+// serveForgottenOutcomes answers each query for an outcome as a validator does after its retention.
+func (f *fakeNetwork) serveForgottenOutcomes() http.HandlerFunc {
+	return routeRequests("/v1/outcomes", func(writer http.ResponseWriter, request *http.Request) {
+		signed, _ := readPayment(request)
+		writeJSON(writer, http.StatusAccepted, payment.Response{PaymentID: signed.ComputeID(f.GetID()), IsForgotten: true})
+	}, f.serveHonestly)
+}
+
+// KB2380.
+func TestSilentGatewayDelaysNoPurchaseAfterAForgottenPayment(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		requirePaid(t, wallet, newRequest(100, 1), false)
+		wallet = f.reopenWallet(t, wallet, f.serveForgottenOutcomes(), f.serveForgottenOutcomes(), serveNothing)
+		startTime := time.Now()
+		requirePaid(t, wallet, newRequest(100, 2), false)
+		require.NoError(t, wallet.Close())
+		require.Less(t, time.Since(startTime), 2*queryHedgeDelay)
+	})
+}
+
+// KB2380.
+func TestRepeatWaitsForTheRefusalFromASlowArchive(t *testing.T) {
+	for _, hasEarlierPurchase := range []bool{false, true} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			slowArchive := routeRequests("/v1/outcomes", delayRequests(time.Second, f.serveHonestly), f.serveHonestly)
+			wallet := f.reopenWallet(t, f.respendLostCoins(t, 2), f.serveForgottenOutcomes(), f.serveForgottenOutcomes(), slowArchive)
+			if hasEarlierPurchase {
+				wallet.config.ConfirmUnpaid = confirmAnyRequest
+				requirePaid(t, wallet, newRequest(100, 4), false)
+				wallet.config.ConfirmUnpaid = nil
+			}
+			_, _, err := wallet.Send(t.Context(), newRequest(100, 2))
+			requireErrorText(t, err, CodeConfirmationRequired)
+		})
+	}
+}
+
+// KB2380.
+func TestPurchaseOnASlowLinkWaitsForTheRefusalFromAnArchive(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		validator := delayRequests(400*time.Millisecond, f.serveForgottenOutcomes())
+		wallet := f.reopenWallet(t, f.respendLostCoins(t, 2), validator, validator, delayRequests(800*time.Millisecond, f.serveHonestly))
+		_, _, err := wallet.Send(t.Context(), newRequest(1, 11))
+		requireErrorText(t, err, CodeConfirmationRequired)
+	})
+}
+
+func TestPurchaseWaitsForTheRefusalFromASlowArchive(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1833", "the request is paid twice") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.reopenWallet(t, f.respendLostCoins(t, 2), f.serveForgottenOutcomes(), f.serveForgottenOutcomes(), delayRequests(time.Second, f.serveHonestly))
+		_, _, err := wallet.Send(t.Context(), newRequest(1, 11))
+		require.Error(t, err, "the request is paid twice")
+	})
+}
+
+func TestSilentGatewayDelaysNoRepeatOfAForgottenPayment(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2382", "the repeat has waited for the silent gateway") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		requirePaid(t, wallet, newRequest(100, 1), false)
+		wallet = f.reopenWallet(t, wallet, f.serveForgottenOutcomes(), f.serveForgottenOutcomes(), serveNothing)
+		startTime := time.Now()
+		requirePaid(t, wallet, newRequest(100, 1), true)
+		require.Less(t, time.Since(startTime), time.Second, "the repeat has waited for the silent gateway")
 	})
 }

@@ -64,6 +64,8 @@ var (
 type submission struct {
 	// omitsVoid keeps a declined payment open. It is set before the first request.
 	omitsVoid bool
+	// skipsStoppedGateways adds claimStopped to endsAt once the outcome is confirmed as forgotten.
+	skipsStoppedGateways bool
 
 	client         *Client
 	signed         payment.Signed
@@ -74,6 +76,7 @@ type submission struct {
 	group          *paymentGroup // nil unless the submission stands for that group, and has no result of its own
 	endsAt         claimSet
 	onGap          func() // unless it is nil, gets the first claim of a sequence gap
+	onArchiveWait  func() // unless it is nil, is called under the mutex when endTime is set
 	startTime      time.Time
 	sale           Sale
 	attempt        *failover.Attempt

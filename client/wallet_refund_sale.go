@@ -45,6 +45,7 @@ func (c *Client) proveSale(ctx context.Context, sale *payment.Payment, proof *pa
 	observationContext, endObservation := context.WithCancel(ctx)
 	defer endObservation()
 	if proof != nil || hasEarlierRefund {
+		observation.skipsStoppedGateways = true
 		running.Go(func() {
 			for <-archiveContext.Done(); ctx.Err() == nil && !observation.isMostlyForgotten(); {
 				sleepFor(ctx, pollInterval)

@@ -100,9 +100,9 @@ func (d *decodedLog) extendsSource(source []byte) bool {
 
 // decodeLog drops a torn tail.
 func decodeLog(encoded []byte, account owner) (decodedLog, error) {
-	version, storedCounterCount := currentVersion, counterCount
+	version := currentVersion
 	if bytes.HasPrefix(encoded, []byte(version4Magic)) {
-		version, storedCounterCount = 4, counterCount-1
+		version = 4
 	} else if !bytes.HasPrefix(encoded, []byte(magic)) {
 		return decodeLegacyLog(encoded, account)
 	}
@@ -111,7 +111,7 @@ func decodeLog(encoded []byte, account owner) (decodedLog, error) {
 		return decodedLog{}, err
 	}
 	decoded, rest := decodedLog{version: version, indexGeneration: fields[0], syncedSize: fields[1], refundCount: fields[2]}, writes
-	for write, size := decodeWrite(rest, storedCounterCount); size > 0; write, size = decodeWrite(rest, storedCounterCount) {
+	for write, size := decodeWrite(rest); size > 0; write, size = decodeWrite(rest) {
 		if decoded.Counters, rest = write.Counters, rest[size:]; write.Record.State != 0 {
 			decoded.Records = append(decoded.Records, write.Record)
 		}
@@ -143,8 +143,15 @@ func appendWrite(buffer []byte, write *walletstate.Write) []byte {
 	return appendCRC(buffer, start)
 }
 
-// decodeWrite returns a size of 0 unless encoded starts with a valid write.
-func decodeWrite(encoded []byte, storedCounterCount int) (write walletstate.Write, size int) {
+// decodeWrite returns a size of 0 unless encoded starts with a valid write. Its CRC shows whether it has the last counter.
+func decodeWrite(encoded []byte) (write walletstate.Write, size int) {
+	if write, size = decodeWriteWithCounters(encoded, counterCount); size > 0 {
+		return write, size
+	}
+	return decodeWriteWithCounters(encoded, counterCount-1)
+}
+
+func decodeWriteWithCounters(encoded []byte, storedCounterCount int) (write walletstate.Write, size int) {
 	writePrefixSize := 2 + 8*storedCounterCount
 	if len(encoded) < writePrefixSize {
 		return write, 0

@@ -2,6 +2,7 @@ package walletlog
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -174,4 +175,21 @@ func BenchmarkRewrite(b *testing.B) {
 	require.NoError(b, err)
 	b.ReportMetric(float64(info.Size())/float64(totalCount), "disk-B/sale")
 	b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "heap-MiB")
+}
+
+// KB2383.
+func TestOpenReadsWritesWithoutTheLastCounter(t *testing.T) {
+	path, write := filepath.Join(t.TempDir(), "wallet"), appendWrite(nil, newWrite(records[0]))
+	write = appendCRC(slices.Delete(write[:len(write)-crc32.Size], 2+8*(counterCount-1), 2+8*counterCount), 0)
+	header := (&Log{account: owner{network, payer}, syncedSize: uint64(len(write))}).encodeHeader()
+	require.NoError(t, os.WriteFile(path, append(header, write...), 0o600))
+	expected := walletstate.Content{Counters: counters, Records: records[:1]}
+	for range 2 {
+		log, content, err := Open(path, network, payer)
+		require.NoError(t, err)
+		require.Equal(t, expected, content)
+		expected.ProvenAtMillis, expected.Records = 10, records
+		require.NoError(t, log.Append(&walletstate.Write{Counters: expected.Counters, Record: records[1]}))
+		require.NoError(t, log.Close())
+	}
 }

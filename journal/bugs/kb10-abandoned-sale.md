@@ -27,6 +27,8 @@ A shorter bound of the expiry for an unchecked request would only shorten the ex
 A build that declined every `Sign` without such a checkpoint passed the test below. By that rule, a wallet signs nothing offline from about 9 minutes after its last account proof, so it was not kept.
 The wallet reports the payment as pending, never as cancelled. Expected failure: `TestOfflineSaleWithADistantLastEpochIsNotCharged`.
 
+**Left to try.** Gateways can report no account and still serve checkpoints. A certified header would then bound the epoch without the account. A reviewer named it.
+
 ## Earlier designs
 
 The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).

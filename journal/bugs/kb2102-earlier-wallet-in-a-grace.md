@@ -18,4 +18,6 @@
 **No rule pays all fares.** A released wallet cannot be changed, and signs for the whole balance B beside old fares of F. The ledger holds only B. So a rule can only refuse the old fares, refuse the new ones, or keep that `open` from succeeding, which needs no payment within an extended term.
 A grace only for reserves whose lock has a reference, which released wallets omit, chooses the first. That is [KB1614](kb1614-outage-across-deadline.md) again for each released wallet, also for one that opens nothing, and no top-up repairs it. It was not built.
 
+**Left to try,** for the denial with another journal: a depot denies nobody for `unfunded` in a term that follows a grace, which the ledger shows. A reviewer named it.
+
 **Tests.** `TestLateCaptureDeniesNoHonestRider`, and KB2102 in `reserve_faults.test.js`. `TestWalletThatIgnoresTheGraceFundsItsNextTerm` is expected to fail.

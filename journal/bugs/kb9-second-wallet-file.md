@@ -76,6 +76,8 @@ Released tills can read such a payment. It changes R17 in the fast path, the bat
 For two amounts at once, each wallet could first pay 0.01 to itself with a request that is derived from the shop's, which the ledger settles once. That doubles the payments of every tip, and after a refused attempt
 the other device could not pay without a confirmation, which the test of [KB1502](kb1502-tip-after-an-attempt.md) forbids. It was not built.
 
+**Left to try,** by a later review: the digest of spends, the rule with the amount 0, and a search before each purchase, which was rejected only for its cost.
+
 ## Earlier designs
 
 The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).

@@ -162,6 +162,12 @@ export class WalletRequests {
         const result = await this.#awaitOutcome(task, paymentId, endsAt, signal, { expiryVoidBody: voidBody, onGap }, kind === "cancel" ? voidBody : undefined);
         return result.isDenied ? this.#cancelKeyRecord(task, signal) : result;
     }
+    async proveRefusal(signed, outerSignal, onArchiveWait) {
+        const task = { kind: "observe", id: 0, call: 0, signed };
+        const paymentId = await computePaymentId(this.context.network.id, signed);
+        const { ended } = await runWithTimeout(QUERY_TIMEOUT_MILLIS, outerSignal, (signal) => this.#awaitOutcome(task, paymentId, ["forgotten", "unreachable", "pending"], signal, { observedSubject: "payment", onArchiveWait }));
+        return ended.status === "refused";
+    }
     async #submitAfterSearch(task, signal, onGap) {
         for (const { signed } = task;; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
             const { paidAmount = signed.amount, hasOtherExpiry, isAnswered } = await this.findPaidAmount(getRecordRequest({ signed, hasChosenAmount: true }), signal);
@@ -182,7 +188,7 @@ export class WalletRequests {
         const reference = ranged ? (await computeRequestKey(signed, ranged)).slice(0, ZERO_REFERENCE.length) : ZERO_REFERENCE;
         return computeSpendId(this.context.network.id, { payer, sequence, payee: payer, amount: 0n, reference, expiresAt, ranged: ranged && { ...ranged, nonce: 0, replaces: "" } });
     }
-    #awaitOutcome(task, id, endsAt, outerSignal, hooks, cancellationBody) {
+    #awaitOutcome(task, id, endsAt, outerSignal, { onArchiveWait, ...hooks }, cancellationBody) {
         const [claims, exhaustion, { signed }] = [new Map(), new AbortController(), task];
         const countClaims = (selected) => [...claims.values()].filter((claim) => claim && selected.includes(claim)).length;
         const hasDenial = () => endsAt.includes("denied") && countClaims(["denied"]) > 0;
@@ -193,8 +199,10 @@ export class WalletRequests {
                 if (isPendingConfirmed || countClaims(endsAt) >= Math.min(this.context.ranking.gateways.length, MAX_QUERY_GATEWAY_COUNT))
                     exhaustion.abort();
                 const isDenialConfirmed = hasDenial() && countClaims(["denied", "unreachable"]) >= this.#confirmingCount;
-                if (isDenialConfirmed || (endsAt.includes("unreachable") && countClaims(["forgotten"]) >= this.#confirmingCount))
+                if (isDenialConfirmed || (endsAt.includes("unreachable") && countClaims(["forgotten"]) >= this.#confirmingCount)) {
                     void waitMillis(ARCHIVE_TIMEOUT_MILLIS, signal).then(() => exhaustion.abort());
+                    onArchiveWait?.();
+                }
             };
             const options = { signal: AbortSignal.any([signal, exhaustion.signal]), timeoutMillis: Infinity };
             const submission = new Submission(this.context, signed, id, signed, options, cancellationBody, { ...hooks, isWaitShort: endsAt.includes("pending"), onClaim });
