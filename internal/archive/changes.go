@@ -19,7 +19,13 @@ func (a *Archive) checkChanges(current *view) error {
 	} else if header, _ = a.readHeader(current.getNewestSpan().last); header == nil {
 		return nil // The restore of that snapshot reports the cause.
 	}
-	return changefile.CheckHistory(a.membership, a.options.Directory, header.Number, header.ConfigurationRoot)
+	if err := changefile.CheckHistory(a.membership, a.options.Directory, header.Number, header.ConfigurationRoot); err != nil {
+		return err
+	}
+	if a.membership.GetConfiguration(header.Number+1).Hash != header.ConfigurationRoot {
+		return fmt.Errorf("archived checkpoint %d contradicts the validator's changes of the membership, so one of them is of another history", header.Number)
+	}
+	return nil
 }
 
 // openChanges deletes the changes after checkpoint lastNumber, the archive's newest: a validator that has a change

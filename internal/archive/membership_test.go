@@ -108,3 +108,26 @@ func TestUnwritableChangeStopsTheArchiveBeforeItsBoundary(t *testing.T) {
 	require.ErrorContains(t, opened.CatchUp(t.Context(), &chainSource{chain: chain, storedNumber: chain.State.GetHeader().Number}), path)
 	require.Less(t, opened.GetHealth().LastCheckpoint, chain.Membership.GetLatest().FirstEpoch-1)
 }
+
+// KB2308. The validator has a change of another history, whose boundary is before or after the archive's end.
+func TestArchiveTakesNoChangeThatItsCheckpointsContradict(t *testing.T) {
+	options := storagetest.Options{ValidatorCount: 6, WalletCount: 40, PaymentCount: 4}
+	changed, unchanged := storagetest.NewChain(t, options, 2), storagetest.NewChain(t, options, 30)
+	later := storagetest.NewChain(t, options, 10)
+	changed.RemoveValidator(t)
+	later.RemoveValidator(t)
+	for _, chain := range []*storagetest.Chain{changed, unchanged} {
+		lastNumber, files, directory := chain.State.GetHeader().Number, vfs.NewMem(), t.TempDir()
+		written := openArchive(t, chain, files, directory)
+		written.archiveThrough(t, lastNumber)
+		written.close()
+
+		reopened := New(Options{Directory: directory, Genesis: chain.Genesis, Membership: later.Membership, Accounts: chain.Accounts, FS: files})
+		require.NoError(t, reopened.Open())
+		require.NoError(t, reopened.CatchUp(t.Context(), &chainSource{chain: chain, storedNumber: lastNumber}))
+		require.NoError(t, reopened.Close())
+		stored := membership.NewHistory(chain.Genesis)
+		require.NoError(t, changefile.ExtendHistory(stored, directory, func(*membership.Change) error { return nil }))
+		require.Equal(t, chain.Membership.GetLatest().Hash, stored.GetLatest().Hash, "archive through checkpoint %d", lastNumber)
+	}
+}

@@ -17,7 +17,7 @@ A model reviewer then stopped all validators with two holders that never ran at 
 
 **What remains.** A validator that returns with the lost change in its data directory reports only `stalled`. It accepts no message of the earlier configuration, whose keys can have leaked, so it gets no evidence. It answers no terminal.
 The reviewer also stopped all validators, now with evidence, in two more ways: the holder was their join URL, or an erased validator took the change from it, and so became sender f+1.
-They then have the inputs of a validator among leaked keys, which must stop. Only the vouch tells the two apart, and no checkpoint records it.
+They then have the inputs of a validator among leaked keys, which must stop. Only the vouch tells the two apart, and no checkpoint records it. A validator of dce93572 takes the change too. An operator's setting that names the discarded change is left to try.
 If the restored network is still before that boundary, it cannot tell the change from one that it has missed ([KB1411](kb1411-archive-behind-a-change.md)).
 
 **Failed attempt.** A validator stopped with a conflict once f+1 members of its own configuration still sent messages of the previous one, 10 s after its first notice to each. That needs no earlier key, and the returning validator then reported the fork.

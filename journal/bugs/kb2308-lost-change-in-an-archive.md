@@ -7,4 +7,6 @@ After the steps for conflicting checkpoints, the network's own change with that 
 
 **Fix.** It copies no change that its checkpoints contradict, and replaces a file whose configuration is not that of its validator.
 
-**Test.** `TestRepairReplacesTheChangeOfAnotherHistory`. Only the reviewer's run covers the first half.
+The first version could overwrite the archive's true change by one with a later boundary, which the reviewer saw by reading.
+
+**Tests.** `TestRepairReplacesTheChangeOfAnotherHistory`, `TestArchiveTakesNoChangeThatItsCheckpointsContradict`.
