@@ -159,7 +159,7 @@ func formatNodeStatus(result *nodeStatusResult) string {
 		fmt.Fprintf(&text, "%-12s%s\n", label, fmt.Sprintf(format, arguments...))
 	}
 	if status := result.Status; status != nil {
-		addRow("Validator", "%d of %d, at %s", status.ValidatorIndex, status.ValidatorCount, result.APIURL)
+		addRow("Validator", "%d of %d (index, not seat ID), at %s", status.ValidatorIndex, status.ValidatorCount, result.APIURL)
 		addRow("Network", "%s", status.NetworkID)
 		addRow("Wire", "version %d; the binary supports %s", cmp.Or(status.ActiveWireVersion, status.WireVersion), status.GetWireVersions())
 		addRow("State", "%s", status.State)

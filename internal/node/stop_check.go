@@ -53,8 +53,20 @@ func (n *node) StartStopCheck() (done <-chan struct{}, getResult func() api.Stop
 		close(closed)
 		return closed, n.checkObserverStop
 	}
-	survey := view.surveyor.RequestSurvey()
-	return survey.Done, func() api.StopCheck {
+	survey, finished := view.surveyor.RequestSurvey(), make(chan struct{})
+	go func() {
+		defer close(finished)
+		select {
+		case <-survey.Done:
+		case <-view.ended:
+		}
+	}()
+	return finished, func() api.StopCheck {
+		select {
+		case <-view.ended:
+			return api.StopCheck{Message: "the validators have changed during the check; repeat the check"}
+		default:
+		}
 		check := buildStopCheck(&survey.Result, view.members, view.members.Parameters)
 		if next := n.health.findScheduledChange(view); next != nil {
 			return limitStopCheck(check, survey.Result, view, next)

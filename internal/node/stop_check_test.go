@@ -40,3 +40,20 @@ func TestStopLeavesAtMostAFifthAbsent(t *testing.T) {
 		require.False(t, buildStopCheck(&linksurvey.Result{ConnectedCount: requiredCount - 1}, nil, parameters).IsSafe, validatorCount)
 	}
 }
+
+// KB2310
+func TestStopCheckEndsWithItsConfiguration(t *testing.T) {
+	network := &genesis.Genesis{Validators: make([]genesis.Validator, 5), Parameters: params.Parameters{ValidatorCount: 5, SampleSize: 5}}
+	n := &node{health: newHealth(time.Now(), newTestIdentity(network), slog.New(slog.DiscardHandler))}
+	ended := make(chan struct{})
+	n.health.view.Store(&memberView{surveyor: linksurvey.New(linksurvey.Config{ValidatorCount: 5}), ended: ended})
+	done, getResult := n.StartStopCheck()
+	close(ended)
+	select {
+	case <-done:
+	case <-time.After(linksurvey.MaxWait):
+		t.Fatal("the check outlasts its configuration")
+	}
+	require.False(t, getResult().IsSafe)
+	require.Contains(t, getResult().Message, "repeat the check")
+}

@@ -17,6 +17,8 @@ type memberView struct {
 	selfIndex    int
 	surveyor     *linksurvey.Surveyor
 	stopSurveyor context.CancelFunc
+	// ended is closed by stopSurveyor.
+	ended <-chan struct{}
 }
 
 // startView replaces the view of the health, and its surveyor.
@@ -24,7 +26,7 @@ func (n *node) startView(ctx context.Context, members *membership.Configuration)
 	view := &memberView{members: members, selfIndex: members.FindIndex(n.Self)}
 	if view.selfIndex >= 0 {
 		ctx, view.stopSurveyor = context.WithCancel(ctx)
-		view.surveyor = n.newSurveyor(view)
+		view.surveyor, view.ended = n.newSurveyor(view), ctx.Done()
 		go view.surveyor.Run(ctx)
 	}
 	if previous := n.health.view.Swap(view); previous.surveyor != nil {

@@ -5,6 +5,7 @@ import (
 
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
 )
 
 // R13 and R20. Reservations and replies count within one series. A disk without a reservations file of the present one
@@ -57,6 +58,11 @@ func (m *Machine) isLagging(number uint64) bool {
 // hasReachedLagLimit replaces isLagging in a stale test with informed replies, whose numbers can be one lower than those of other signers.
 func (m *Machine) hasReachedLagLimit(number uint64) bool {
 	return m.exceedsLag(number, membership.MaxReplierLag-1)
+}
+
+// isOmittedByInformedTest is false before wire version 10, whose voters stop their catch-up at that lag.
+func (m *Machine) isOmittedByInformedTest(number uint64) bool {
+	return m.config.Members.ProtocolVersion >= wire.Version10 && m.hasReachedLagLimit(number)
 }
 
 // NeedsCatchUp reports whether this validator has a partial sample, and is at least membership.MaxReplierLag checkpoints behind its highest certificate,

@@ -7,12 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/wire"
 )
 
 // KB2220: the informed validator can have signed the boundary of a handover, two above its number, whose old key is the lagging replier.
 func TestInformedReplyDoesNotCountBesideAPossibleOldKey(t *testing.T) {
 	for lag, isPassExpected := range map[uint64]bool{membership.MaxReplierLag - 1: true, membership.MaxReplierLag: false} {
 		f := newFixture(t, 131, Config{})
+		f.members.ProtocolVersion = wire.Version10
 		quorum := f.parameters.Quorum
 		require.Equal(t, quorum, f.parameters.CountCoveringReplies())
 		f.sendReplies(1, quorum-2, Progress{HighestNumber: testStartNumber, AppliedNumber: testStartNumber})
@@ -27,10 +29,23 @@ func TestInformedReplyDoesNotCountBesideAPossibleOldKey(t *testing.T) {
 func TestInformedReplyOfAPossibleOldKeyDoesNotCount(t *testing.T) {
 	for lag, isPassExpected := range map[uint64]bool{membership.MaxReplierLag - 1: true, membership.MaxReplierLag: false} {
 		f := newFixture(t, 131, Config{})
+		f.members.ProtocolVersion = wire.Version10
 		quorum := f.parameters.Quorum
 		f.sendReplies(1, quorum-1, Progress{HighestNumber: testStartNumber, AppliedNumber: testStartNumber})
 		f.sendReplies(quorum, quorum, Progress{HighestNumber: testStartNumber, AppliedNumber: testStartNumber - lag, Disk: DiskStaleWithReplies})
 		f.runFor(StalledNetworkTimeout + time.Second)
 		require.Equal(t, isPassExpected, f.GetPhase().HasPassed(), "lag %d", lag)
 	}
+}
+
+// KB2360: a voter of the previous release stops its catch-up at that lag.
+func TestReplyAtTheLagLimitCountsBeforeWireVersion10(t *testing.T) {
+	f := newFixture(t, 131, Config{})
+	f.members.ProtocolVersion = wire.Version9
+	quorum := f.parameters.Quorum
+	f.sendReplies(1, quorum-2, Progress{HighestNumber: testStartNumber, AppliedNumber: testStartNumber})
+	f.sendReplies(quorum-1, quorum-1, Progress{HighestNumber: testStartNumber, AppliedNumber: testStartNumber - membership.MaxReplierLag})
+	f.sendReplies(quorum, quorum, Progress{HighestNumber: testStartNumber, AppliedNumber: testStartNumber, Disk: DiskStaleWithReplies})
+	f.runFor(StalledNetworkTimeout + time.Second)
+	require.True(t, f.GetPhase().HasPassed())
 }

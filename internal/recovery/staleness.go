@@ -187,7 +187,7 @@ func (m *Machine) countReplies() replyCounts {
 		}
 		if reply.disk == DiskNotStale {
 			counts.currentCount, counts.highestCurrent = counts.currentCount+1, max(counts.highestCurrent, reply.number)
-			if m.hasReachedLagLimit(reply.appliedNumber) {
+			if m.isOmittedByInformedTest(reply.appliedNumber) {
 				counts.nearlyLaggingCount++
 			}
 			if !reply.isVoting {
@@ -203,7 +203,7 @@ func (m *Machine) countReplies() replyCounts {
 		}
 		if reply.disk == DiskStaleWithReplies {
 			counts.highestStaleWithReplies = max(counts.highestStaleWithReplies, reply.number)
-			if !m.hasReachedLagLimit(reply.appliedNumber) {
+			if !m.isOmittedByInformedTest(reply.appliedNumber) {
 				counts.staleWithRepliesCount++
 			}
 		}

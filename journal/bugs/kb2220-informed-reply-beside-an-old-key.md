@@ -1,6 +1,6 @@
 # KB2220: an informed reply let the old key of a handover confirm an image
 
-**Found by** a model, by reading the argument for [handovers](../../docs/safety.md#handovers). **Fixed.** It was shown only with scripted replies.
+**Found by** a model, by reading the argument for [handovers](../../docs/safety.md#handovers). **Fixed from wire version 10 on.** It was shown only with scripted replies.
 
 **Cause.** An old key that lacks checkpoint B-5 can run beside its successor, so its reply must not count once certificate B exists. The argument said that an honest signer of B replies with at least B-1, after which the old key is over 4 checkpoints behind.
 But where n+f is odd, that signer can be an informed validator with a stale disk, whose number can be B-2. An old key at B-6 then still counted, and an image of B-2 could pass although it had voted with the new key, the liars and the absent validators.

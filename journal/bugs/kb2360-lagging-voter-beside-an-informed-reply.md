@@ -8,6 +8,8 @@
 
 On processes, no checkpoint formed in 90 s before the fix, and two formed within 17 s with it (one run each).
 
+A second model reviewer showed the same halt beside a voter of dce93572, which still stops at a lag of 4. So the limit of KB2220 applies only from wire version 10 on (`TestReplyAtTheLagLimitCountsBeforeWireVersion10`).
+
 Omitting such a reply only while a handover is pending would have left the halt at that handover.
 
 **Tests.** `TestLaggingVoterCountsBesideAnInformedReply`. `TestLaggingVotersWithEndedReservationsCompleteAQuorum` requires the exact lag, and a mutation moves it in each direction.
