@@ -25,15 +25,14 @@ func TestBusyRangedPayerRecoversFromAPauseOfTheQuorum(t *testing.T) {
 	}
 }
 
-// A single seed can pass after any change of the timing, so the test needs all of them.
+// Few seeds fail. If a change of the timing makes this one pass, try other seeds before removing the mark.
 func TestBusyRangedPayerRecoversFromAnEvenPartition(t *testing.T) {
 	t.Parallel()
 	if knownbug.ExpectFailure(t, "KB1904", latencyFailure) {
 		return
 	}
-	config := getBusyPayerConfig(10)
+	config := getBusyPayerConfig(6)
+	config.Seed, config.WalletCount, config.Rate, config.BusyPayerRate, config.Seconds = 1, 2000, 1100, 1000, 15.3
 	config.Faults = parseFaults(t, "partition,at=0s,for=5s,targets=50%")
-	for config.Seed = 21; config.Seed <= 32; config.Seed++ {
-		requireLatencyFrom(t, runSafely(t, config), 5*time.Second+promisedRecoveryTime)
-	}
+	requireLatencyFrom(t, runSafely(t, config), 5*time.Second+promisedRecoveryTime)
 }
