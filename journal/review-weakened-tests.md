@@ -55,3 +55,13 @@ voltra-lab simulate --reduced --checkout --faulty mixed --double-spend-percent 1
 
 So the slow double spends probably belong to the tail of all payments at that load, which was not traced. Those p99 figures exceed the earlier 1.8 and 2.1 s, which had more wallets.
 On idle hosts, flooding batchers of 40 validators and mixed liars of 130 delayed no double spend beyond 1.3 s.
+
+**Two attempts, not kept.** These are single runs of the expected failure, with machines of 0.3 and 0.25 cores.
+
+| During a split vote among saturated members | Slowest double spend, s | p99 of the other payments, s |
+|---|---|---|
+| Unchanged | 1.8 and 3.4 | 1.6 and 4.6 |
+| The lane windows omit `maxQueueDelay`, so that less work precedes the decision | 2.3 and 3.4 | 2.5 and 5.5 |
+| The grace period ends after its first half, even if the closing epoch is undecided | 4.7 and 5.6 | 3.2 and 5.2 |
+
+Both are worse. On the slower machines, double spends and other payments both have a p50 of about 1.8 s without either change.

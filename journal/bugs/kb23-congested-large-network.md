@@ -208,6 +208,14 @@ That variant also had seeds 51 to 55 in time with a silent fifth, after a cut an
 
 **Tests.** `TestLaneIsWastefulWhileOverAFifthOfItsEntriesAreSuspended`. `TestClosingEpochStaysOpenWhileTheQuorumIsLate` now expects the batchers to stay with f + 1 late members, and to leave with f.
 
+### Liars that state saturation
+
+A faulty fifth can make `HasSaturatedMembers` true, which raises `getStallTimeout` to 2 s. With a complete sample, that changes the result only in an `Outage`: a healthy network has 2 s anyway, and failing rounds stall at once.
+An outage needs 24% of the members to be suspected, which a fifth cannot cause alone.
+
+A build in which that signal is always true agrees, in single runs of 40 validators at 50 payments/s. With a censoring or a mixed fifth, the latencies were identical.
+With 11 honest validators cut off as well, the p99 rose from 6.1 to 6.2 s and from 5.9 to 6.1 s. The signal also shortens the lane windows, which was not tested at a load that fills them.
+
 ### The scenarios on a busy machine
 
 These runs had 10 of 32 virtual cores, and other work filled the rest. No safety promise failed. **They do not show that `promises --long` passes.**

@@ -73,6 +73,17 @@ There the statuses pass the queue of the uplink, so they show no delay, and the 
 **Attempt, not kept.** A validator probed its link in each tick while an entry was 250 ms old, and an echo that was a tick late stopped its interim steps. Every payment then became final, but the p99 stayed at 4.2 to 4.8 s.
 A router's queue also delays the statuses, so the real case already has that signal.
 
+**Two further attempts, not kept.** Both need no probe. From 33 validators with a complete sample, a median lane age (`windows.medianAge`) of over 300 ms stops the interim steps and paces the rounds for 30 s.
+Statuses are two thirds of the usual traffic. These are single runs of the expected failure, with 1,950 payments.
+
+| Pacing | No outcome | Worst p99 |
+|---|---|---|
+| Unchanged | 1,327 | |
+| Three ticks between rounds | 0 | 6.4 s |
+| The interval grows as for late statuses while the age is over 300 ms, and then falls to two ticks | 0 | 5.9 s; from 10 s on, one payment took over 2 s |
+
+So the second ends the congestion, but the age cannot tell a queue from a long route. Without any fault, it raised the worldwide p50 from 0.57 to 1.63 s. It would have to count only the age beyond the least one.
+
 **Expected failure.** `TestUplinksWith70PercentOfTheUsualTrafficKeepTheLatency`.
 
 ## Split votes

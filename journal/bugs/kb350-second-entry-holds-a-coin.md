@@ -52,6 +52,9 @@ In one reduced run each, with 30% cut off, checkouts, 100,000 wallets and 6,000 
 
 *Wrong guess: all gateways see an impaired lane alike.* Under loss each sees its own, and every needless change of the sequencer costs seconds.
 
+**A further attempt at KB650, not kept.** While the rounds stall, `hasSequencerBacklog` held for every payer with a running sequencer, so that no timeout caused a second entry or a successor.
+In one run of the expected failure with four payers, the p99 rose from 3.2 to 3.4 s, and the p90 from 2.1 to 2.7 s. The control stayed at 1.9 s.
+
 ## Overdrafts
 
 R18 tested each entry's funds alone, so a faulty batcher could get two payments decided that the balance does not cover together. The guard now keeps the sum of the debits before each accepted entry, and suspends one that they leave unfunded.

@@ -10,5 +10,6 @@ In the model of package `failover`, a stall of two latencies gives 3.8 requests 
 | A new payment starts at one gateway although the best two are overdue | 3.4 | None |
 | That, and a payment leaves a silent gateway for only one other | 3.1 | `TestAllPaymentsLeaveASilentGateway` |
 | A budget of 8 requests instead of 32 | 3.5 | Two |
+| While a proven gateway is silent, only one payment hedges until a hedge has won. A first gateway that wins is no longer overdue | 3.6 | `TestAllPaymentsLeaveASilentGateway`, with up to 8 slow payments where 3 may be, and `TestEmptyBalancesAllowOneFailoverPerSecond` |
 
 **Expected failure.** `TestShortStallOfAllGatewaysAddsFewRequests`.
