@@ -47,4 +47,6 @@ A cut across the end of an epoch, after which real processes had [missed 11 of 1
 9 of 132 around a pause, and 12 of 101 around a cut of all links, and so failed `TestNewPaymentIsNotDatedBeforeItsSubmission`. Another gave a payment the earliest time of all its entries, and as many marks were missing.
 A full fix needs the time of the decision from other validators, for example with their attestations. That is a new message, and was not built.
 
+A model tester measured the cost of the last rule with loss on all links of 8 validators. At 30%, it marks 3.9% of the new payments instead of 1.3%, and at 20%, 11 of about 4,150 instead of 1. Without it, 5 marks were missing, so it stays.
+
 **Tests:** `TestPaymentOfALateBatchIsNotDatedByItsArrival`, `TestCheckpointUnderHeavyLossCountsAsMissed`, `TestSecondEntryDatesNoPaymentLater`, `TestPaymentThatWaitsForACheckpointIsNotDatedByIt` and `TestSecondEntryAfterACutAcrossAnEpochDatesNoPaymentLater`. `TestUndetectedLossDatesNoPaymentLater` is expected to fail.
