@@ -127,8 +127,10 @@ type depot struct {
 
 	finalMutex    sync.Mutex
 	finalCaptures map[voucherNumber]payment.Signed // of this call
-	// lateAmounts sums the late captures of each reserve, also those of earlier calls.
-	lateAmounts map[payment.Reserve]uint64
+	// lateAmounts has the amount of each late capture, also those of earlier calls.
+	lateAmounts map[payment.Voucher]uint64
+	// uncheckedLateRecords has the late captures of this call by the address of their register, until checkLateCaptures.
+	uncheckedLateRecords map[payment.Address][]journalRecord
 
 	epochLock       chan struct{} // capacity 1; guards the following fields, also during a request
 	lastEpoch       uint64
@@ -147,7 +149,7 @@ func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []F
 	d := &depot{
 		client: c, network: c.config.Network.GetID(), key: config.Key, journal: journal, startTime: time.Now(), epochLock: make(chan struct{}, 1),
 		records: map[payment.Voucher]journalRecord{}, journaledCaptures: map[voucherNumber]payment.Signed{}, finalCaptures: map[voucherNumber]payment.Signed{},
-		lateAmounts: map[payment.Reserve]uint64{},
+		lateAmounts: map[payment.Voucher]uint64{}, uncheckedLateRecords: map[payment.Address][]journalRecord{},
 	}
 	d.fetchLatestHeader = shareResult(func() (*ledger.Header, error) {
 		ctx, cancel := context.WithTimeout(ctx, forgottenOutcomeTimeout)
@@ -158,37 +160,48 @@ func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []F
 		voucher := record.Payment.GetVoucher()
 		if d.records[voucher] = record; record.Status == payment.StatusFinal {
 			d.journaledCaptures[getVoucherNumber(&voucher)] = record.Payment
-			d.addLateAmount(&record)
+			d.setLateAmount(&record)
 		}
 	}
 	settling, captures := d.mergeFares(fares, config.CapturesOpenHolds)
-	var running sync.WaitGroup
-	slots := make(chan struct{}, maxConcurrentCaptures)
-	// The largest go first: one can be the operator's first deposit, for which the small ones wait in their slots.
-	order := make([]int, len(captures))
-	for index := range order {
-		order[index] = index
-	}
-	slices.SortStableFunc(order, func(first, second int) int { return cmp.Compare(captures[second].Amount, captures[first].Amount) })
-	for _, index := range order {
-		capture, resolveFare := &captures[index], d.captureVoucher
-		if capture.Status == CaptureOpen && hasVoucherExpired(&settling[index].Voucher.Voucher) {
-			resolveFare = d.explainExpiredHold
-		} else if capture.Status != CaptureUnknown {
-			continue
+	var dueIndexes, expiredHoldIndexes []int
+	for index, capture := range captures {
+		if capture.Status == CaptureUnknown {
+			dueIndexes = append(dueIndexes, index)
+		} else if capture.Status == CaptureOpen && hasVoucherExpired(&settling[index].Voucher.Voucher) {
+			expiredHoldIndexes = append(expiredHoldIndexes, index)
 		}
-		slots <- struct{}{}
-		running.Go(func() {
-			defer func() { <-slots }()
-			if err := resolveFare(ctx, settling[index], capture); err != nil {
-				capture.Detail = err.Error()
+	}
+	resolveFares := func(indexes []int, resolveFare func(context.Context, *Fare, *Capture) error) {
+		runInSlots(indexes, func(index int) {
+			if err := resolveFare(ctx, settling[index], &captures[index]); err != nil {
+				captures[index].Detail = err.Error()
 			}
 		})
+		d.checkLateCaptures(ctx)
 	}
-	running.Wait()
+	// The largest go first: one can be the operator's first deposit, for which the small ones wait in their slots.
+	slices.SortStableFunc(dueIndexes, func(first, second int) int { return cmp.Compare(captures[second].Amount, captures[first].Amount) })
+	// Reads that only classify a fare follow all due captures, which can expire during such a read.
+	resolveFares(dueIndexes, d.captureVoucher)
+	resolveFares(expiredHoldIndexes, d.explainExpiredHold)
 	d.attributeNumbers(settling, captures)
 	d.attributeOverdrafts(settling, captures)
 	return appendUnderpaidFares(settling, captures), nil
+}
+
+// runInSlots starts process for each of items in order, at most maxConcurrentCaptures at a time, and waits for all.
+func runInSlots[T any](items []T, process func(T)) {
+	var running sync.WaitGroup
+	slots := make(chan struct{}, maxConcurrentCaptures)
+	for _, item := range items {
+		slots <- struct{}{}
+		running.Go(func() {
+			defer func() { <-slots }()
+			process(item)
+		})
+	}
+	running.Wait()
 }
 
 // captureVoucher signs a further capture only after the verified end of the previous one: its outcome, or the checkpoint of its last epoch.
@@ -230,7 +243,7 @@ func (d *depot) captureVoucher(ctx context.Context, fare *Fare, capture *Capture
 		}
 		// A duplicate has moved no money: another voucher of the reserve has the same reference.
 		record.Status, record.Epoch, refusal = result.Status, result.Epoch, err
-		isFirst, err := d.recordOutcome(ctx, &record)
+		isFirst, err := d.recordOutcome(&record)
 		if result.Status == payment.StatusFinal {
 			// Another journal can have sent the same payment before, and this one for a voucher that differs only in its amount.
 			if capture.Status = CaptureUnattributed; isFirst && !isForeign {
@@ -303,12 +316,13 @@ func (d *depot) isBeyondLedger(record *journalRecord) bool {
 
 // recordOutcome omits a second final capture of a number. That is the first one again, found for a voucher that differs only in its amount.
 // isFirst is also false for a capture that replaces a lost one, which an earlier call has reported.
-func (d *depot) recordOutcome(ctx context.Context, record *journalRecord) (isFirst bool, err error) {
+func (d *depot) recordOutcome(record *journalRecord) (isFirst bool, err error) {
 	if !d.indexCapture(record) {
 		return false, nil
 	}
-	record.IsLate = record.Status == payment.StatusFinal && d.canBeLate(ctx, record)
-	d.addLateAmount(record)
+	if record.Status == payment.StatusFinal {
+		d.markLateCapture(record)
+	}
 	_, isJournaled := d.journaledCaptures[getVoucherNumber(new(record.Payment.GetVoucher()))]
 	return !isJournaled, d.journal.Append(record)
 }

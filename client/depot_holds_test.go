@@ -1,7 +1,9 @@
 package client
 
 import (
+	"net/http"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,5 +105,54 @@ func TestCaptureWithAFastClockExcusesNoOverdraft(t *testing.T) {
 		f.clockOffset = 0
 		f.requireReserve("reserve", 1000, testTerm)
 		require.Equal(t, "lost unfunded 1500 dishonest", f.captureFares("journal", []Fare{createExcessFare(f, f.takeFare("reserve", 1), 1500)}))
+	})
+}
+
+// serveWithoutAccounts is a gateway that never answers a request for an account.
+func (f *reserveFixture) serveWithoutAccounts(writer http.ResponseWriter, request *http.Request) {
+	if strings.Contains(request.URL.Path, "/accounts/") {
+		serveNothing(writer, request)
+	} else {
+		f.serveGateway(writer, request)
+	}
+}
+
+// createFareSeries returns fareCount fares with the type and the amount of first, and consecutive numbers.
+func createFareSeries(f *reserveFixture, first Fare, fareCount int) []Fare {
+	fares := []Fare{first}
+	for len(fares) < fareCount {
+		next := createExcessFare(f, fares[len(fares)-1], first.Amount)
+		next.Type = first.Type
+		fares = append(fares, next)
+	}
+	return fares
+}
+
+// KB2340
+func TestExpiredHoldsDelayNoDueCapture(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.requireReserve("reserve", 2000, 5*time.Minute)
+		hold, _ := f.takeHold()
+		time.Sleep(6 * time.Minute)
+		f.requireReserve("reserve", 2000, testTerm)
+		fares := append(createFareSeries(f, hold, maxConcurrentCaptures), f.takeFare("reserve", 20))
+		f.runCall(time.Minute, []http.HandlerFunc{f.serveWithoutAccounts}, func(c *Client) {
+			config := DepotConfig{Key: transportKey, JournalPath: filepath.Join(f.directory, "journal")}
+			captures := requireValue(c.CaptureFares(limitTime(t, explanationTimeout/2), config, fares))
+			require.Equal(t, CaptureUnknown, captures[0].Status)
+			require.Equal(t, CaptureFinal, captures[maxConcurrentCaptures].Status)
+		})
+		require.EqualValues(t, 20, f.readRevenue())
+	})
+}
+
+// KB2341
+func TestRegisterReadsDelayNoCaptureDuringTheGrace(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.requireReserve("reserve", 2000, time.Hour)
+		fares := createFareSeries(f, f.takeFare("reserve", 10), maxConcurrentCaptures+1)
+		f.passOutage(2 * time.Hour)
+		f.runDepot("journal", forgottenOutcomeTimeout/2, fares, f.serveWithoutAccounts)
+		require.EqualValues(t, 10*len(fares), f.readRevenue())
 	})
 }

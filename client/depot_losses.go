@@ -109,7 +109,7 @@ func (d *depot) recoverCapture(ctx context.Context, fare *Fare, capture *Capture
 	switch {
 	case err == nil:
 		final := journalRecord{Status: payment.StatusFinal, Payment: signCapture(found), Type: fare.Type, TapID: fare.TapID}
-		isFirst, err := d.recordOutcome(ctx, &final)
+		isFirst, err := d.recordOutcome(&final)
 		if isFirst && record.Status == payment.StatusPending && record.Payment == final.Payment {
 			capture.setCaptured(CaptureFinal, &final.Payment, d.network)
 		}

@@ -4,28 +4,58 @@ package client
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"voltra.dev/voltra/payment"
 )
 
-// canBeLate reports whether the final capture of record can have applied after its voucher's expiry.
-// The device's clock can be ahead, so a register that has the capture in an earlier checkpoint overrides it.
-func (d *depot) canBeLate(ctx context.Context, record *journalRecord) bool {
+// markLateCapture sets IsLate of a final record by the device's clock.
+func (d *depot) markLateCapture(record *journalRecord) {
 	voucher := record.Payment.GetVoucher()
-	if !hasVoucherExpired(&voucher) {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, forgottenOutcomeTimeout)
-	defer cancel()
-	register, err := d.client.readAccountAfter(ctx, payment.ComputeRegisterAddress(voucher.ComputeAddress(), voucher.Number/payment.VouchersPerRegister), record.Epoch)
-	return err != nil || !register.IsVerified || voucher.IsCapturable(register.NextSequence) || !precedesExpiry(register, &voucher)
-}
-
-func (d *depot) addLateAmount(record *journalRecord) {
+	record.IsLate = hasVoucherExpired(&voucher)
+	d.setLateAmount(record)
 	if record.IsLate {
+		address := payment.ComputeRegisterAddress(voucher.ComputeAddress(), voucher.Number/payment.VouchersPerRegister)
 		d.finalMutex.Lock()
 		defer d.finalMutex.Unlock()
-		d.lateAmounts[record.Payment.GetVoucher().Reserve] += record.Payment.Amount
+		d.uncheckedLateRecords[address] = append(d.uncheckedLateRecords[address], *record)
+	}
+}
+
+// checkLateCaptures runs while no capture does. The device's clock can be ahead, so it clears IsLate of each capture
+// that its register has in a checkpoint before the expiry. After a failed read or write the mark stays, which denies no owner.
+func (d *depot) checkLateCaptures(ctx context.Context) {
+	defer clear(d.uncheckedLateRecords)
+	runInSlots(slices.Collect(maps.Keys(d.uncheckedLateRecords)), func(address payment.Address) {
+		records, minCheckpoint := d.uncheckedLateRecords[address], uint64(0)
+		for _, record := range records {
+			minCheckpoint = max(minCheckpoint, record.Epoch)
+		}
+		ctx, cancel := context.WithTimeout(ctx, forgottenOutcomeTimeout)
+		defer cancel()
+		register, err := d.client.readAccountAfter(ctx, address, minCheckpoint)
+		if err != nil || !register.IsVerified {
+			return
+		}
+		for _, record := range records {
+			voucher := record.Payment.GetVoucher()
+			record.IsLate = voucher.IsCapturable(register.NextSequence) || !precedesExpiry(register, &voucher)
+			if !record.IsLate && d.journal.Append(&record) == nil {
+				d.setLateAmount(&record)
+			}
+		}
+	})
+}
+
+// setLateAmount applies a final record, which replaces any earlier one of its voucher.
+func (d *depot) setLateAmount(record *journalRecord) {
+	d.finalMutex.Lock()
+	defer d.finalMutex.Unlock()
+	if record.IsLate {
+		d.lateAmounts[record.Payment.GetVoucher()] = record.Payment.Amount
+	} else {
+		delete(d.lateAmounts, record.Payment.GetVoucher())
 	}
 }
 
@@ -47,12 +77,16 @@ func (d *depot) attributeOverdrafts(fares []*Fare, captures []Capture) {
 			refusedAmounts[fare.Voucher.Voucher] = captures[index].Amount
 		}
 	}
+	reserveLateAmounts := map[payment.Reserve]uint64{}
+	for voucher, amount := range d.lateAmounts {
+		reserveLateAmounts[voucher.Reserve] += amount
+	}
 	for voucher, amount := range refusedAmounts {
 		termAmounts[reserveTerm{voucher.Reserve, voucher.ExpiresAt}] += amount
 	}
 	for index, fare := range fares {
 		capture, voucher := &captures[index], &fare.Voucher.Voucher
-		if capture.Loss == LossUnfunded && termAmounts[reserveTerm{voucher.Reserve, voucher.ExpiresAt}]-capture.Amount < d.lateAmounts[voucher.Reserve] {
+		if capture.Loss == LossUnfunded && termAmounts[reserveTerm{voucher.Reserve, voucher.ExpiresAt}]-capture.Amount < reserveLateAmounts[voucher.Reserve] {
 			capture.IsOwnerDishonest = false
 		}
 	}

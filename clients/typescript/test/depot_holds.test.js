@@ -64,3 +64,38 @@ test("KB2343: a malformed fare stops no other capture", async (context) => {
   ]);
   assert.equal(ledger.balance, 1800n);
 });
+
+/** Returns one more fare than a depot captures concurrently. */
+async function takeFareSeries(wallet, type) {
+  const fares = [];
+  while (fares.length < 129) fares.push({ ...(await takeFare(wallet, 10n)), type });
+  return fares;
+}
+
+/** Returns the statuses of fares, and the balance of the reserve at the depot's first request for an account. */
+async function captureAndObserveFirstRead(ledger, fares) {
+  let balanceAtFirstRead;
+  ledger.onRequest = (url) => void (url.pathname.includes("/accounts/") && (balanceAtFirstRead ??= ledger.balance));
+  const captures = await new voltra.Client({ network, gateways: ledger.gateways }).captureFares(fares, { key: operator, journal: createStorage() });
+  return { statuses: [...new Set(captures.map(({ status }) => status))], balanceAtFirstRead };
+}
+
+test("KB2340: due captures precede the account reads for expired holds", async (context) => {
+  const { ledger, wallet } = await startWithHold(context);
+  await ledger.fundReserve(wallet, 4000n, HOUR_SECONDS);
+  const holds = await takeFareSeries(wallet, "hold");
+  ledger.passSeconds(2 * HOUR_SECONDS);
+  await ledger.fundReserve(wallet, 4000n, HOUR_SECONDS);
+  const [fare, expectedBalance] = [await takeFare(wallet, 5n), ledger.balance - 5n];
+  const { statuses, balanceAtFirstRead } = await captureAndObserveFirstRead(ledger, [...holds, fare]);
+  assert.equal(statuses.at(-1), "captured");
+  assert.equal(balanceAtFirstRead, expectedBalance);
+});
+
+test("KB2341: all captures of a grace precede the reads of their registers", async (context) => {
+  const { ledger, wallet } = await startWithHold(context);
+  await ledger.fundReserve(wallet, 4000n, HOUR_SECONDS);
+  const [fares, expectedBalance] = [await takeFareSeries(wallet, "single"), ledger.balance - 1290n];
+  ledger.passOutage(2 * HOUR_SECONDS);
+  assert.deepEqual(await captureAndObserveFirstRead(ledger, fares), { statuses: ["captured"], balanceAtFirstRead: expectedBalance });
+});

@@ -13,7 +13,7 @@ const address = await voltra.computeReserveAddress(reserve);
 export const getNowSeconds = () => Math.floor(Date.now() / 1000);
 export const createRequest = (amount) => ({ payee: operator.address, amount, reference: voltra.createReference() });
 
-/** beforeLock runs once before the next lock, and saleResponse answers each search for a capture. servesLookups enables the status and the receipt of final payments. */
+/** onRequest observes each URL, beforeLock runs once before the next lock, and saleResponse answers each search for a capture. servesLookups enables the status and the receipt of final payments. */
 export async function startLedger(context) {
   const ledger = { balance: 0n, sequence: 0n, registers: new Map(), finalTimes: new Map(), depositCount: 0, addedAgeMillis: 0, clockLagSeconds: 0, saleResponse: { payments: [] } };
   const applyPayment = ({ amount, expiresAt, ranged: { kind, nonce } }) => {
@@ -31,6 +31,7 @@ export async function startLedger(context) {
   };
   const [serveProofs, delays] = [new Map(), new Map()];
   const gateways = await startGateways(context, [async (url, request) => {
+    ledger.onRequest?.(url);
     if (url.pathname.includes("/sales/")) return ledger.saleResponse;
     if (url.pathname.endsWith("/status")) return { network_id: network.id };
     const [, lookupId, receiptSuffix] = url.pathname.match(/\/payments\/([0-9a-f]{64})(\/receipt)?$/) ?? [];

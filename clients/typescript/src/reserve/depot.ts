@@ -73,18 +73,28 @@ function parseFares(fares: readonly Fare[]): { parsedFares: Iterable<ParsedFare>
   return { parsedFares: distinctFares.values(), malformedCaptures };
 }
 
+/** Starts processItem for each of items in order, at most MAX_CONCURRENT_CAPTURES at a time, and waits for all. */
+async function runInSlots<T>(items: readonly T[], processItem: (item: T) => Promise<void>): Promise<void> {
+  const remainingItems = items.values();
+  await Promise.all(Array.from({ length: MAX_CONCURRENT_CAPTURES }, async () => {
+    for (const item of remainingItems) await processItem(item);
+  }));
+}
+
 export async function captureFares(call: CertifiedCall, options: DepotOptions, fares: readonly Fare[]): Promise<Capture[]> {
   const depot = new Depot(call, options.key, new CaptureJournal(options.journal, await options.journal.readLines()));
   const { parsedFares, malformedCaptures } = parseFares(fares);
   const items = await depot.mergeFares(parsedFares, options.capturesOpenHolds === true);
   // The largest go first: one can be the operator's first deposit, for which the small ones wait.
-  const dueItems = items.filter(({ voucher, capture }) => capture.status === "unknown" || (capture.status === "open" && hasExpired(voucher))).sort((first, second) => Number(second.capture.amount - first.capture.amount)).values();
-  await Promise.all(Array.from({ length: MAX_CONCURRENT_CAPTURES }, async () => {
-    for (const item of dueItems) {
-      const resolved = item.capture.status === "open" ? depot.explainExpiredHold(item) : depot.captureVoucher(item);
-      await resolved.catch((error) => void (item.capture.detail = `${error?.message ?? error}`));
-    }
-  }));
+  const dueItems = items.filter(({ capture }) => capture.status === "unknown").sort((first, second) => Number(second.capture.amount - first.capture.amount));
+  const expiredHolds = items.filter(({ voucher, capture }) => capture.status === "open" && hasExpired(voucher));
+  const resolveItems = async (selectedItems: readonly Item[], resolveItem: (item: Item) => Promise<void>) => {
+    await runInSlots(selectedItems, (item) => resolveItem(item).catch((error) => void (item.capture.detail = `${error?.message ?? error}`)));
+    await depot.checkLateCaptures();
+  };
+  // Reads that only classify a fare follow all due captures, which can expire during such a read.
+  await resolveItems(dueItems, (item) => depot.captureVoucher(item));
+  await resolveItems(expiredHolds, (item) => depot.explainExpiredHold(item));
   await depot.attributeNumbers(items);
   depot.attributeOverdrafts(items);
   // Another journal has captured the vouchers of these for cheaper fares.
@@ -98,6 +108,8 @@ class Depot {
   /** Follows the signing of all fares. */
   readonly #startMillis = Date.now();
   readonly #registerReads = new Map<string, Promise<Account>>();
+  /** The late captures of this call, until checkLateCaptures. */
+  readonly #uncheckedLateRecords: JournalRecord[] = [];
   #latestHeader: Promise<Header | undefined> | undefined;
   #lastEpoch: { value: Promise<number>; expiryMillis: number } | undefined;
 
@@ -239,19 +251,28 @@ class Depot {
   }
 
   /**
-   * Reports whether the final capture of voucher in epoch can have applied after its expiry.
-   * The device's clock can be ahead, so a register that has the capture in an earlier checkpoint overrides it.
+   * Runs while no capture does. The device's clock can be ahead, so it clears the mark "late" of each capture
+   * that its register has in a checkpoint before the expiry. After a failed read or write the mark stays, which denies no owner.
    */
-  async #canBeLate(voucher: Voucher, epoch = 0): Promise<boolean> {
-    if (!hasExpired(voucher)) return false;
-    const address = await computeRegisterAddress(await computeReserveAddress(voucher), getRegisterIndex(voucher.number));
-    const register = await runCertifiedCall(this.call.context, { signal: this.call.signal }, (call) => call.readAccount(address, epoch)).catch(() => undefined);
-    return !register?.isVerified || isCapturable(voucher, register.nextSequence) || !precedesExpiry(register.checkpoint!.cutoffMillis / 1000, voucher);
+  async checkLateCaptures(): Promise<void> {
+    const recordsByRegister = new Map<string, JournalRecord[]>();
+    for (const record of this.#uncheckedLateRecords.splice(0)) {
+      const address = await computeRegisterAddress(record.payment.payer, getRegisterIndex(getVoucher(record.payment).number));
+      recordsByRegister.set(address, [...(recordsByRegister.get(address) ?? []), record]);
+    }
+    await runInSlots([...recordsByRegister], async ([address, records]) => {
+      const minCheckpoint = Math.max(...records.map(({ epoch }) => epoch ?? 0));
+      const register = await runCertifiedCall(this.call.context, { signal: this.call.signal }, (call) => call.readAccount(address, minCheckpoint)).catch(() => undefined);
+      if (!register?.isVerified) return;
+      const isTimely = (voucher: Voucher) => !isCapturable(voucher, register.nextSequence) && precedesExpiry(register.checkpoint!.cutoffMillis / 1000, voucher);
+      await Promise.allSettled(records.filter(({ payment }) => isTimely(getVoucher(payment))).map((record) => this.journal.clearLateMark(record)));
+    });
   }
 
   /** Reports a fare as "captured" once, also if a restore has lost that capture. Another journal can have sent it before, and this one for a voucher that differs only in its amount. */
   async #recordFinalCapture({ voucher, capture }: Item, record: JournalRecord, isOwn: boolean): Promise<void> {
-    record = { ...record, late: (await this.#canBeLate(voucher, record.epoch)) || undefined };
+    record = { ...record, late: hasExpired(voucher) || undefined };
+    if (record.late && !this.journal.getFinalCapture(voucher)) this.#uncheckedLateRecords.push(record);
     const [isFirst, written] = [isOwn && !this.journal.getFinalCapture(voucher) && !this.journal.getJournaledCapture(voucher), this.journal.appendRecord(record)];
     capture.status = "unattributed"; // attributeNumbers compares the vouchers.
     await Promise.all([written, isFirst && this.#setCaptured(capture, "captured", record.payment)]);

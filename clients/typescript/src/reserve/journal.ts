@@ -62,7 +62,18 @@ export class CaptureJournal {
 
   /** Resolves once record is durable. Records that arrive during a write share the next one, and none follows a failed one. */
   appendRecord(record: JournalRecord): Promise<void> {
-    if (this.#indexRecord(record) && this.#unwrittenLines.push(formatObject({ ...record, payment: JSON.parse(formatPayment(record.payment)) })) === 1) {
+    return this.#indexRecord(record) ? this.#writeRecord(record) : this.#lastWrite;
+  }
+
+  /** Appends record, a final capture of this call, again without the mark "late". */
+  async clearLateMark(record: JournalRecord): Promise<void> {
+    const cleared = { ...record, late: undefined };
+    await this.#writeRecord(cleared);
+    this.#records.set(formatVoucherKey(getVoucher(record.payment)), cleared);
+  }
+
+  #writeRecord(record: JournalRecord): Promise<void> {
+    if (this.#unwrittenLines.push(formatObject({ ...record, payment: JSON.parse(formatPayment(record.payment)) })) === 1) {
       this.#lastWrite = this.#lastWrite.then(() => this.storage.appendLines(this.#unwrittenLines.splice(0)));
     }
     return this.#lastWrite;

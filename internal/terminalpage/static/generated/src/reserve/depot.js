@@ -30,17 +30,25 @@ function parseFares(fares) {
     }
     return { parsedFares: distinctFares.values(), malformedCaptures };
 }
+async function runInSlots(items, processItem) {
+    const remainingItems = items.values();
+    await Promise.all(Array.from({ length: MAX_CONCURRENT_CAPTURES }, async () => {
+        for (const item of remainingItems)
+            await processItem(item);
+    }));
+}
 export async function captureFares(call, options, fares) {
     const depot = new Depot(call, options.key, new CaptureJournal(options.journal, await options.journal.readLines()));
     const { parsedFares, malformedCaptures } = parseFares(fares);
     const items = await depot.mergeFares(parsedFares, options.capturesOpenHolds === true);
-    const dueItems = items.filter(({ voucher, capture }) => capture.status === "unknown" || (capture.status === "open" && hasExpired(voucher))).sort((first, second) => Number(second.capture.amount - first.capture.amount)).values();
-    await Promise.all(Array.from({ length: MAX_CONCURRENT_CAPTURES }, async () => {
-        for (const item of dueItems) {
-            const resolved = item.capture.status === "open" ? depot.explainExpiredHold(item) : depot.captureVoucher(item);
-            await resolved.catch((error) => void (item.capture.detail = `${error?.message ?? error}`));
-        }
-    }));
+    const dueItems = items.filter(({ capture }) => capture.status === "unknown").sort((first, second) => Number(second.capture.amount - first.capture.amount));
+    const expiredHolds = items.filter(({ voucher, capture }) => capture.status === "open" && hasExpired(voucher));
+    const resolveItems = async (selectedItems, resolveItem) => {
+        await runInSlots(selectedItems, (item) => resolveItem(item).catch((error) => void (item.capture.detail = `${error?.message ?? error}`)));
+        await depot.checkLateCaptures();
+    };
+    await resolveItems(dueItems, (item) => depot.captureVoucher(item));
+    await resolveItems(expiredHolds, (item) => depot.explainExpiredHold(item));
     await depot.attributeNumbers(items);
     depot.attributeOverdrafts(items);
     const underpaidItems = items.filter(({ tap, capture }) => capture.status === "captured_earlier" && capture.amount < tap.amount && tap.type !== "hold");
@@ -54,6 +62,7 @@ class Depot {
     #networkId;
     #startMillis = Date.now();
     #registerReads = new Map();
+    #uncheckedLateRecords = [];
     #latestHeader;
     #lastEpoch;
     constructor(call, key, journal) {
@@ -194,15 +203,25 @@ class Depot {
                 capture.isOwnerDishonest = false;
         }
     }
-    async #canBeLate(voucher, epoch = 0) {
-        if (!hasExpired(voucher))
-            return false;
-        const address = await computeRegisterAddress(await computeReserveAddress(voucher), getRegisterIndex(voucher.number));
-        const register = await runCertifiedCall(this.call.context, { signal: this.call.signal }, (call) => call.readAccount(address, epoch)).catch(() => undefined);
-        return !register?.isVerified || isCapturable(voucher, register.nextSequence) || !precedesExpiry(register.checkpoint.cutoffMillis / 1000, voucher);
+    async checkLateCaptures() {
+        const recordsByRegister = new Map();
+        for (const record of this.#uncheckedLateRecords.splice(0)) {
+            const address = await computeRegisterAddress(record.payment.payer, getRegisterIndex(getVoucher(record.payment).number));
+            recordsByRegister.set(address, [...(recordsByRegister.get(address) ?? []), record]);
+        }
+        await runInSlots([...recordsByRegister], async ([address, records]) => {
+            const minCheckpoint = Math.max(...records.map(({ epoch }) => epoch ?? 0));
+            const register = await runCertifiedCall(this.call.context, { signal: this.call.signal }, (call) => call.readAccount(address, minCheckpoint)).catch(() => undefined);
+            if (!register?.isVerified)
+                return;
+            const isTimely = (voucher) => !isCapturable(voucher, register.nextSequence) && precedesExpiry(register.checkpoint.cutoffMillis / 1000, voucher);
+            await Promise.allSettled(records.filter(({ payment }) => isTimely(getVoucher(payment))).map((record) => this.journal.clearLateMark(record)));
+        });
     }
     async #recordFinalCapture({ voucher, capture }, record, isOwn) {
-        record = { ...record, late: (await this.#canBeLate(voucher, record.epoch)) || undefined };
+        record = { ...record, late: hasExpired(voucher) || undefined };
+        if (record.late && !this.journal.getFinalCapture(voucher))
+            this.#uncheckedLateRecords.push(record);
         const [isFirst, written] = [isOwn && !this.journal.getFinalCapture(voucher) && !this.journal.getJournaledCapture(voucher), this.journal.appendRecord(record)];
         capture.status = "unattributed";
         await Promise.all([written, isFirst && this.#setCaptured(capture, "captured", record.payment)]);

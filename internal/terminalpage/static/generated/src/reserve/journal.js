@@ -36,7 +36,15 @@ export class CaptureJournal {
         return this.#finalCaptures.get(formatNumberKey(voucher));
     }
     appendRecord(record) {
-        if (this.#indexRecord(record) && this.#unwrittenLines.push(formatObject({ ...record, payment: JSON.parse(formatPayment(record.payment)) })) === 1) {
+        return this.#indexRecord(record) ? this.#writeRecord(record) : this.#lastWrite;
+    }
+    async clearLateMark(record) {
+        const cleared = { ...record, late: undefined };
+        await this.#writeRecord(cleared);
+        this.#records.set(formatVoucherKey(getVoucher(record.payment)), cleared);
+    }
+    #writeRecord(record) {
+        if (this.#unwrittenLines.push(formatObject({ ...record, payment: JSON.parse(formatPayment(record.payment)) })) === 1) {
             this.#lastWrite = this.#lastWrite.then(() => this.storage.appendLines(this.#unwrittenLines.splice(0)));
         }
         return this.#lastWrite;
