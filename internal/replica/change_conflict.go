@@ -1,33 +1,22 @@
 package replica
 
-import (
-	"maps"
-	"time"
-
-	"voltra.dev/voltra/internal/membership"
-)
+import "voltra.dev/voltra/internal/membership"
 
 // R16 and R20. A certified change whose boundary the ledger has passed without it proves a fork. It is of a chain that
 // a restore has discarded, or this validator follows leaked keys. No checkpoint of the other history would ever be compared.
-
-// contradictionLifetime is how long a peer counts after its last claim of a later configuration. Its operator can have repaired it.
-const contradictionLifetime = 10 * time.Second
 
 // isBoundaryPassed reports whether a ledger at checkpoint number, whose configuration precedes change, is of another history.
 func isBoundaryPassed(number uint64, change *membership.Change) bool {
 	return number+1 >= change.Configuration.FirstEpoch
 }
 
-// recordContradiction stops this validator once over f peers have sent such a change, and still claim it. One peer's word would let any liar halt a restored network.
+// recordContradiction stops this validator once over f peers have sent such a change. One peer's word would let any liar halt a restored network.
 func (s *Supervisor) recordContradiction(from membership.PeerID, change *membership.Change) {
 	state := &s.changes
 	if state.contradictingPeers == nil {
-		state.contradictingPeers = map[membership.PeerID]time.Time{}
+		state.contradictingPeers = map[membership.PeerID]bool{}
 	}
-	maps.DeleteFunc(state.contradictingPeers, func(_ membership.PeerID, claimedAt time.Time) bool {
-		return s.now.Sub(claimedAt) > contradictionLifetime
-	})
-	if state.contradictingPeers[from] = s.now; len(state.contradictingPeers) > s.scope.members.Parameters.FaultyCount {
+	if state.contradictingPeers[from] = true; len(state.contradictingPeers) > s.scope.members.Parameters.FaultyCount {
 		s.stopWithChangeConflict(change)
 	}
 }

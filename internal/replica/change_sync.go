@@ -33,8 +33,8 @@ type changeSync struct {
 	earlyMessages         map[membership.PeerID][][]byte
 	// requests is nil before the first one.
 	requests *egress.Queue[uint64]
-	// contradictingPeers have sent a successor of configuration comparedNumber that the ledger contradicts. The time is that of the last claim.
-	contradictingPeers map[membership.PeerID]time.Time
+	// contradictingPeers have sent a successor of configuration comparedNumber that the ledger contradicts.
+	contradictingPeers map[membership.PeerID]bool
 	comparedNumber     uint64
 }
 
@@ -85,9 +85,7 @@ func (s *Supervisor) recordClaimant(peerID membership.PeerID) {
 	if len(state.claimants) == 0 {
 		state.claimedAt = s.now
 	}
-	if _, isContradicting := state.contradictingPeers[peerID]; isContradicting {
-		state.contradictingPeers[peerID] = s.now
-	} else if !state.isClaimant[peerID] {
+	if !state.isClaimant[peerID] && !state.contradictingPeers[peerID] {
 		state.claimants, state.isClaimant[peerID] = append(state.claimants, peerID), true
 	}
 }
@@ -168,10 +166,7 @@ func (s *Supervisor) verifyChange(from membership.PeerID, encoded []byte) {
 			return nil
 		}
 		if isLedgerInPrevious && isBoundaryPassed(appliedNumber, change) {
-			return func(now time.Time) {
-				s.now = now
-				s.recordContradiction(from, change)
-			}
+			return func(time.Time) { s.recordContradiction(from, change) }
 		}
 		err = config.Membership.AppendChange(change, config.SaveChange)
 		return func(now time.Time) {

@@ -319,6 +319,7 @@ func TestLaggingVotersWithEndedReservationsCompleteAQuorum(t *testing.T) {
 	machine := n.replicas[0]
 	require.False(t, machine.recovery.IsReserved(machine.header.Number))
 	require.Equal(t, machine.downloader.GetHighestNumber()-membership.MaxReplierLag+1, machine.header.Number)
+	require.Less(t, machine.getOpenEpoch().GetNumber(), machine.downloader.GetHighestNumber())
 
 	n.isLost = nil
 	n.requireResumption(len(n.disks))
