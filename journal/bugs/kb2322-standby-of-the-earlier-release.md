@@ -7,6 +7,7 @@
 **Fix.** From the activation on, a process writes the register's value with version 2, which has the same fields. The earlier binary rejects that before it writes, so the first process keeps voting. Until the activation, the version stays 1, and such a standby can take over.
 The upgrade steps now name standbys, which must still be upgraded to take over.
 
-**Limit.** The earlier binary's error advises `register reset`, which does not help. After `register init` or `reset`, the version is 1 until the next start.
+**Limit.** If that upgrade step is skipped, a standby that starts in the 8 checkpoints before the activation still fences its seat, and exits at the boundary (a second model tester, 2 of 2 runs).
+The earlier binary's error advises `register reset`, which does not help. After `register init` or `reset`, the version is 1 until the next start.
 
 **Test.** `TestRegisterRejectsTheEarlierReleaseFromTheActivationOn`.
