@@ -99,3 +99,10 @@ test("KB2341: all captures of a grace precede the reads of their registers", asy
   ledger.passOutage(2 * HOUR_SECONDS);
   assert.deepEqual(await captureAndObserveFirstRead(ledger, fares), { statuses: ["captured"], balanceAtFirstRead: expectedBalance });
 });
+
+test("KB2343: a malformed tap_id is not written to the journal", async (context) => {
+  const [{ ledger, completion }, journal] = [await startWithHold(context), createStorage()];
+  assert.equal(await ledger.captureFares([{ ...completion, tap_id: "not hex" }], journal), "lost invalid");
+  assert.deepEqual(await journal.readLines(), []);
+  assert.equal(await ledger.captureFares([{ ...completion, tap_id: null }], journal), "captured 275");
+});

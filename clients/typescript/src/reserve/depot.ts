@@ -1,5 +1,6 @@
 // Captures the fares of readers. client/depot.go and depot_losses.go do the same.
 import type { Account } from "../account.js";
+import { decodeHex } from "../bytes.js";
 import { type CertifiedCall, RESERVE_PAYMENT_LIFETIME_SECONDS, runCertifiedCall } from "../certified_call.js";
 import { CheckpointReader, isRecent } from "../checkpoint.js";
 import type { Fare } from "../fare_reader.js";
@@ -63,6 +64,7 @@ function parseFares(fares: readonly Fare[]): { parsedFares: Iterable<ParsedFare>
   const [distinctFares, malformedCaptures] = [new Map<string, ParsedFare>(), [] as Capture[]];
   for (const [index, fare] of fares.entries()) {
     try {
+      decodeHex(fare.tap_id ?? "0".repeat(32), 16, "tap_id"); // The journal stores it, and the Go SDK rejects a journal with a malformed one.
       const tap = { type: fare.type, amount: parseUint64(fare.amount, "amount"), tapId: fare.tap_id };
       distinctFares.set(`${fare.type} ${fare.amount} ${fare.voucher} ${fare.tap_id}`, { voucher: parseVoucher(fare.voucher), tap });
     } catch (error) {

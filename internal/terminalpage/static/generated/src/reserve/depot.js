@@ -1,3 +1,4 @@
+import { decodeHex } from "../bytes.js";
 import { RESERVE_PAYMENT_LIFETIME_SECONDS, runCertifiedCall } from "../certified_call.js";
 import { CheckpointReader, isRecent } from "../checkpoint.js";
 import { computePaymentId } from "../payment.js";
@@ -20,6 +21,7 @@ function parseFares(fares) {
     const [distinctFares, malformedCaptures] = [new Map(), []];
     for (const [index, fare] of fares.entries()) {
         try {
+            decodeHex(fare.tap_id ?? "0".repeat(32), 16, "tap_id");
             const tap = { type: fare.type, amount: parseUint64(fare.amount, "amount"), tapId: fare.tap_id };
             distinctFares.set(`${fare.type} ${fare.amount} ${fare.voucher} ${fare.tap_id}`, { voucher: parseVoucher(fare.voucher), tap });
         }
