@@ -32,7 +32,7 @@
 // The retries of its entries need no budget, unless they would change a sequencer. A missing entry does not mark a lane without credits.
 // While over a third of the lanes are nearly without credits, a first retry takes one lane, and a forward is repeated only once.
 //
-// The ranged payments of a payer with a backlog get no second entry, and wait longer for their sequencer (sequencer_backlog.go).
+// After a stall, the ranged payments of a payer with a backlog get no second entry, and wait longer for their sequencer (sequencer_backlog.go).
 //
 // In a large network, the payments in a lane that pauses or falls behind are retried before their timeout (early_retry.go).
 //

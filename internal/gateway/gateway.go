@@ -53,6 +53,8 @@ type Config struct {
 type Gateway struct {
 	isOutage         bool
 	areRoundsStalled bool
+	// stalledAt is the time of the latest tick with areRoundsStalled, or after a pause of this validator.
+	stalledAt time.Time
 
 	unconfirmedVoids []unconfirmedVoid
 
@@ -152,6 +154,9 @@ func (g *Gateway) trackSubmission(now time.Time, submission Submission) {
 func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	interval := min(max(now.Sub(g.tickedAt), 0), maxTrackingTime)
 	elapsed := min(interval, time.Second)
+	if isStalled || g.tickCount > 0 && now.Sub(g.tickedAt) > minPauseDuration {
+		g.stalledAt = now
+	}
 	g.tickCount, g.tickedAt, g.areRoundsStalled = g.tickCount+1, now, isStalled
 	g.router.addRetryBudget(retriesPerSecond * g.config.Members.CountRepresentedGateways() * elapsed.Seconds())
 	g.router.slowTickCount = max(g.router.slowTickCount-1, 0)

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/payerchain"
 )
@@ -12,13 +14,21 @@ const (
 	minBacklogCount = payerchain.MaxScannedCoins / 2
 	// A sequencer with a backlog gets maxBacklogTimeouts further timeouts, and those in a stall. The limit covers one that censors.
 	maxBacklogTimeouts = 8
+	// A backlog counts only for maxBacklogDuration after a stall of the rounds. At other times the sequencer itself can be its cause.
+	maxBacklogDuration = 8 * time.Second
+	// A paused validator observes no stall, so an interval of over minPauseDuration between its ticks counts as one.
+	minPauseDuration = time.Second
 )
 
-// hasSequencerBacklog reports whether candidate has a running sequencer, and its payer's live run and ranged payments at this
-// gateway number at least minBacklogCount. A silent lane runs while its batcher sends statuses, because the full batches of a backlog can be late.
+// hasSequencerBacklog reports whether the rounds have recently stalled, candidate has a running sequencer, and its payer's live run and
+// ranged payments at this gateway number at least minBacklogCount. Only the statuses of a batcher tell whether it runs:
+// the full batches of a backlog can be late, and no lane becomes silent while the others are idle.
 func (g *Gateway) hasSequencerBacklog(candidate *lane.Payment) bool {
+	if g.tickedAt.Sub(g.stalledAt) > maxBacklogDuration {
+		return false
+	}
 	sequencer := g.chains.FindSequencer(candidate)
-	if sequencer == payerchain.NoLane || g.router.isSilent(sequencer) && g.tickedAt.Before(g.router.lanes[sequencer].suspectedUntil) {
+	if sequencer == payerchain.NoLane || g.tickedAt.Before(g.router.lanes[sequencer].suspectedUntil) {
 		return false
 	}
 	chain := g.chains.GetChain(candidate)
