@@ -6,9 +6,9 @@ dce93572 has it too: 36% had no outcome, for 44 s, and it also showed at 500/s. 
 **Cause,** from simulated traces of the batches and forwards. Any one payment of the backlog that timed out changed the payer's sequencer, also one that had an entry already, and that retry went to two lanes.
 Two retries among 5,000 payments sufficed. Several lanes then numbered the same coins, and the wait for that conflict caused the next timeouts.
 
-**Fix** (`gateway/sequencer_backlog.go`). A payer has a backlog while its live run and its ranged payments at the gateway number at least 128. Its payments then get no second entry, and one without an entry returns to
+**Fix** (`gateway/sequencer_backlog.go`). For 8 s after a stall of the rounds or a pause of the validator, a payer has a backlog while its live run and its ranged payments at the gateway number at least 128. Its payments then get no second entry, and one without an entry returns to
 a running sequencer at eight further timeouts, and throughout a stall.
-A silent sequencer still runs while its statuses arrive: one gateway that got its full batches late had changed the role.
+A sequencer runs while its statuses arrive, even if its lane is silent: one gateway that got its full batches late had changed the role.
 
 | In the simulator | Seeds with over 1% late, from 10 s after the fault |
 |---|---|
@@ -22,7 +22,19 @@ With it, seed 3 of `TestSlowHostsRecoverFromAPartition` had 1.02% late, mostly o
 
 **Still open.** After an even partition of 10 validators for 5 s at 2,000/s, 1 of 8 seeds has 92% late. In a traced run, when the cut ends, a gateway that still suspects the sequencer forwards to the next lane, and both number the same coins.
 Contested coins then leave out the 7,000 entries behind them, and three checkpoints pass before those are final.
+Six validators show it at 1,000/s, which the expected failure uses. Those runs were not traced. Of the seeds 1 to 14, two failed (1 and 13) before the correction below, and four (4, 11, 12 and 13) after it.
+The test therefore changed from seed 1 to seed 13. Fourteen seeds cannot tell whether the correction made this case more frequent.
 
-**Cost.** A sequencer that censors a payer with a backlog delays those payments by about 4.5 s instead of 0.5 s, once. Entries that it keeps undecided wait for their checkpoint.
+**Two regressions of the first fix,** found by a model tester on five processes at 300/s. The rule then applied at all times, and a sequencer had stopped only if it was both suspected and silent.
+No lane becomes silent while the others are idle, so a killed or paused sequencer delayed the payer by 4.5 s. A faulty one that delayed the forwards caused the backlog that protected it, and kept the payer at 3.1 s.
+With the correction, the tester's script has a maximum of 0.6 s for a kill, a pause, and a sudden or growing delay. The pause of the quorum passes with the seeds 1 to 12.
 
-**Tests.** `TestBusyRangedPayerRecoversFromAPauseOfTheQuorum`, `TestBacklogPostponesTheChangeOfACensoringSequencer`. Expected failure: `TestBusyRangedPayerRecoversFromAnEvenPartition`.
+| Attempt | Result |
+|---|---|
+| Only drop the condition of silence | 1.2 s after a kill, but 3.6 s if the sequencer's large datagrams are lost |
+| Also replace a sequencer that has numbered nothing for a timeout | 0.7 s for that loss. Dropped, because by reading a sequencer evades it with a few timely entries |
+| Apply the rule only after a stall, without counting the validator's own pause | 3 of 6 seeds fail after a pause of the quorum |
+
+**Cost.** In the 8 s after a stall, a sequencer that censors or delays a payer with a backlog can delay those payments by about 4.5 s instead of 0.5 s. Entries that it keeps undecided wait for their checkpoint.
+
+**Tests.** `TestBusyRangedPayerRecoversFromAPauseOfTheQuorum`, and those of `gateway/sequencer_backlog_test.go`. Expected failure: `TestBusyRangedPayerRecoversFromAnEvenPartition`.

@@ -32,7 +32,7 @@ func TestBusyRangedPayerRecoversFromAnEvenPartition(t *testing.T) {
 		return
 	}
 	config := getBusyPayerConfig(6)
-	config.Seed, config.WalletCount, config.Rate, config.BusyPayerRate, config.Seconds = 1, 2000, 1100, 1000, 15.3
+	config.Seed, config.WalletCount, config.Rate, config.BusyPayerRate, config.Seconds = 13, 2000, 1100, 1000, 15.3
 	config.Faults = parseFaults(t, "partition,at=0s,for=5s,targets=50%")
 	requireLatencyFrom(t, runSafely(t, config), 5*time.Second+promisedRecoveryTime)
 }
