@@ -70,7 +70,6 @@
 // closing epoch, which stops its rounds there. The pace adapts as follows (closing.go and stall.go):
 //
 //   - While a quorum needs members that have not applied a, batchers stay and the grace period does not start, for up to 6 s (late_quorum.go).
-//     Up to 128 validators, that also holds while over a fifth runs and has not applied it, and a quorum without the faulty members could need those.
 //   - While confidences in the closing epoch still change, the grace period extends, up to 4 s. A batch that much later
 //     ones have overtaken does not count.
 //   - If only a coin with divided votes is left, the grace period ends early, because only the checkpoint can settle

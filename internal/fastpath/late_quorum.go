@@ -24,12 +24,8 @@ func (e *Engine) isQuorumLate(now time.Time) bool {
 	isQuorum := func(count int) bool {
 		return count*parameters.ValidatorCount >= parameters.Quorum*parameters.SampleSize
 	}
-	appliedCount, lateCount := 1+e.env.CountMembersAt(number)+e.env.CountMembersAt(number+1), e.env.CountMembersAt(number-1)
-	needsLateMembers := func(voterCount int) bool { return !isQuorum(voterCount) && isQuorum(voterCount+lateCount) }
-	// Faulty members can apply the checkpoint and then withhold their votes. Over FaultyCount late ones include an honest member.
-	// In any other condition than Healthy, the late members can have stopped.
-	return needsLateMembers(appliedCount) || parameters.IsSampleComplete() && e.detector.GetCondition() == peerhealth.Healthy &&
-		lateCount > parameters.FaultyCount && needsLateMembers(appliedCount-parameters.FaultyCount)
+	appliedCount := 1 + e.env.CountMembersAt(number) + e.env.CountMembersAt(number+1)
+	return !isQuorum(appliedCount) && isQuorum(appliedCount+e.env.CountMembersAt(number-1))
 }
 
 // detectLateQuorum runs in each tick. The first half of the grace period covers the usual delay of the statuses.

@@ -28,7 +28,6 @@
 //     statuses. Retries and the checkpoint settle the entries of those batches.
 //
 // A lane whose unsettled entries are far more or far older than those of the others (package fastpath) ranks behind every marked one.
-// So does a lane in which over a fifth of the entries get no votes (snow/suspended.go), and no forward to it is repeated.
 // The retries of its entries need no budget, unless they would change a sequencer. A missing entry does not mark a lane without credits.
 // While over a third of the lanes are nearly without credits, a first retry takes one lane, and a forward is repeated only once.
 //

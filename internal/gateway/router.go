@@ -73,10 +73,8 @@ type laneHealth struct {
 	lastBatch      int // router.batchCount at the lane's latest batch
 	batchTick      int // Gateway.tickCount at that batch
 	arrival        laneArrival
-	// SetLaneWindow sets isFull and isLagging.
+	// isFull and isLagging are the latest arguments of SetLaneWindow.
 	isFull, isLagging bool
-	// isWasteful is the result of snow.Voter.IsLaneWasteful at the latest SetLaneWindow.
-	isWasteful bool
 }
 
 // compareMarks puts lagging lanes last, and orders the others by the remaining time of their marks. That of a pause only breaks ties, because a slow lane still delivers.
@@ -128,11 +126,8 @@ func (g *Gateway) RecordImpairment(now time.Time, laneIndex int) {
 }
 
 // SetLaneWindow tells whether a lane has few credits left, and whether its unsettled entries are far more or far older than those of the others.
-// A wasteful lane counts as lagging too.
 func (g *Gateway) SetLaneWindow(laneIndex int, isFull, isLagging bool) {
-	health := &g.router.lanes[laneIndex]
-	health.isWasteful = g.config.Voter.IsLaneWasteful(laneIndex)
-	health.isFull, health.isLagging = isFull, isLagging || health.isWasteful
+	g.router.lanes[laneIndex].isFull, g.router.lanes[laneIndex].isLagging = isFull, isLagging
 }
 
 // areCreditsScarce reports whether over a third of the lanes are full. A second entry then takes the credit of another payment.

@@ -8,18 +8,6 @@ import "slices"
 // maxSuspendedTicks covers the repair of a lost batch. It bounds the work that a faulty batcher can cause.
 const maxSuspendedTicks = 2 * overtakenTicks
 
-// A chain is wasteful with at least minUnusableCount entries that get no votes, if those exceed 1/unusableDivisor of its entries.
-const minUnusableCount, unusableDivisor = 16, 5
-
-// IsLaneWasteful reports whether a lane has a wasteful chain in a live epoch. Each such entry costs every validator a verification and
-// an exception in its statuses. An honest batcher packs them only while the coins of a busy payer are contested.
-func (v *Voter) IsLaneWasteful(laneIndex int) bool {
-	return slices.ContainsFunc(v.epochs[:], func(epoch *epochState) bool {
-		chain := &epoch.lanes[laneIndex]
-		return chain.unusableCount >= minUnusableCount && unusableDivisor*chain.unusableCount > chain.entryCount
-	})
-}
-
 func (v *Voter) suspendEntry(batch *batchState, index int) {
 	entry := v.separateEntry(batch, index)
 	v.setConfidence(batch, entry, None)
@@ -37,7 +25,6 @@ func (v *Voter) resumeEntries() {
 		case entry.state.isClosed || v.findEpoch(batch.Epoch) == nil:
 		case v.canBeDecided(entry) && v.config.ResumeEntry(batch.Epoch, entry.getPayment(), v.isAcceptedBySample(&entry.state.tally)):
 			entry.state.isOpposed = false
-			batch.epoch.lanes[batch.Lane].unusableCount--
 			v.indexEntry(batch, entry.index)
 		case v.tick-batch.addedTick >= maxSuspendedTicks:
 			batch.closeEntry(entry.state)

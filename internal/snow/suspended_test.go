@@ -49,21 +49,6 @@ func TestSuspendedEntryIsAdoptedUntilItsTimeout(t *testing.T) {
 	}
 }
 
-// KB23.
-func TestLaneIsWastefulWhileOverAFifthOfItsEntriesAreSuspended(t *testing.T) {
-	f := newFixture(t)
-	var isAccepted *bool
-	for index := range minUnusableCount {
-		require.False(t, f.IsLaneWasteful(0))
-		_, isAccepted = f.addSuspendedBatch(openEpoch, createPayment(byte(index), 1))
-	}
-	require.True(t, f.IsLaneWasteful(0))
-	require.False(t, f.IsLaneWasteful(1))
-	*isAccepted = true
-	f.Step()
-	require.False(t, f.IsLaneWasteful(0), "the entries have resumed")
-}
-
 // R2 and R15
 func TestResumedEntryGetsNoVoteAgainstARival(t *testing.T) {
 	rival := createPayment(1, 2)

@@ -12,6 +12,6 @@ Up to 128 validators, saturated processors also keep the stall timeout at 2 s. I
 | Stay until the rounds have decided an empty batch of the open epoch | An empty batch needs no round |
 | Postpone the grace period from its start, and not only after half of it | Idle validators hear of an application only with the next refresh, so every epoch grew |
 
-**What remains.** Liars that have applied the checkpoint and withhold their votes hide the late quorum above 128 validators, and [while at most f members are late](kb23-congested-large-network.md#liars-after-a-cut).
+**What remains.** Liars that have applied the checkpoint and withhold their votes hide the late quorum.
 
 **Tests.** `TestClosingEpochStaysOpenWhileTheQuorumIsLate`, `TestFifthCannotMakeTheQuorumLateAndTheWaitEnds`.

@@ -171,7 +171,7 @@ In the tester's setup the kernel's groups give the slow hosts less of their core
 
 ## Liars after a cut
 
-Traces of the seeds with `mixed` liars showed two further loops. No message and no safety rule changes.
+Traces of the seeds with `mixed` liars showed two further loops. A bound for each was built, and both were undone.
 
 | Measured | Bound |
 |---|---|
@@ -184,13 +184,13 @@ The table has the late payments with `mixed` liars. Seeds 51 and 55 took no part
 |---|---|---|---|---|---|---|---|
 | Before | 7.9% | 2.2% | 30.2% | 4.2% | 15.7% | 0.3% | 18.3% |
 | The first bound | 7.4% | 5.5% | 3.8% | 2.7% | 15.9% | 3.1% | 13.2% |
-| **Both** | 3.5% | 3.1% | 1.3% | 0.0% | 7.4% | 2.1% | 5.7% |
+| Both | 3.5% | 3.1% | 1.3% | 0.0% | 7.4% | 2.1% | 5.7% |
 | Both, and a rule of [KB1904](kb1904-busy-payer-after-a-pause.md) that was undone | 2.0% | 1.5% | 0.5% | 0.1% | 6.3% | 1.1% | 6.9% |
 
 **So the misses are smaller, and no fewer.** Of seeds 51 to 60, seven are in time before, with the first bound, and in the last row's variant. Seed 58 has over 50% late in all three.
 That variant also had seeds 51 to 55 in time with a silent fifth, after a cut and after a pause. With 130 validators, an early form of it had 0.4, 11.6 and 1.5% late for seeds 2, 3 and 4.
 
-**What remains.**
+**What remained with them.**
 
 - Seed 58, and seed 3 with 130 validators, have a p99 of 2.3 s before the cut. In seed 58 the quorum needs a host whose processor delay is 2 to 4 s then. After the cut it is 6 s behind with its requests, and the next checkpoint takes 18 s.
 - In seeds 3 and 38, half of the frequent payers' payments are late. Only a checkpoint settles their contested coins, and the checkpoints after the cut take 4 to 10 s.
@@ -204,9 +204,8 @@ That variant also had seeds 51 to 55 in time with a silent fifth, after a cut an
 | The late quorum omits f members until it has them, for up to 6 s | The same, and liars with one slow host could prolong each epoch |
 | Checkpoints execute at the normal priority | 0.2 to 22.7% in five seeds |
 
-**Cost.** While over a fifth of up to 128 validators is slow to apply a checkpoint, the next one waits for up to 6 s.
-
-**Tests.** `TestLaneIsWastefulWhileOverAFifthOfItsEntriesAreSuspended`. `TestClosingEpochStaysOpenWhileTheQuorumIsLate` now expects the batchers to stay with f + 1 late members, and to leave with f.
+**Why they were undone.** A model tester's faulty gateway forwarded just expired payments to four honest lanes of ten validators. The first bound then ranked those behind two censoring lanes, and 99% of an honest gateway's payments were late or got 429, in 2 of 2 runs.
+The second bound made checkpoints wait for up to 6 s beside a slow fifth, weakened the test of KB1900, and was never measured alone.
 
 ### Liars that state saturation
 
