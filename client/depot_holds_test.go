@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -154,5 +155,23 @@ func TestRegisterReadsDelayNoCaptureDuringTheGrace(t *testing.T) {
 		f.passOutage(2 * time.Hour)
 		f.runDepot("journal", forgottenOutcomeTimeout/2, fares, f.serveWithoutAccounts)
 		require.EqualValues(t, 10*len(fares), f.readRevenue())
+	})
+}
+
+func TestExpiredFaresDelayNoDueCapture(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2311", "status of the due fare") {
+		return
+	}
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.requireReserve("reserve", 20_000, 5*time.Minute)
+		fares := createFareSeries(f, f.takeFare("reserve", 100), maxConcurrentCaptures)
+		time.Sleep(6 * time.Minute)
+		f.requireReserve("reserve", 20_000, testTerm)
+		fares = append(fares, f.takeFare("reserve", 20))
+		f.runCall(time.Minute, []http.HandlerFunc{f.serveWithoutAccounts}, func(c *Client) {
+			config := DepotConfig{Key: transportKey, JournalPath: filepath.Join(f.directory, "journal")}
+			captures := requireValue(c.CaptureFares(limitTime(t, explanationTimeout), config, fares))
+			require.Equal(t, CaptureFinal, captures[maxConcurrentCaptures].Status, "status of the due fare")
+		})
 	})
 }

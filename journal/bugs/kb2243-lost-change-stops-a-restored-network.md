@@ -11,7 +11,7 @@ The status of a validator that waits for a boundary also had the stale mark of i
 
 In the tester's two cases, the six other validators then stayed healthy, and a new payment was final (one run each).
 
-A model reviewer then stopped all validators with two holders that never ran at the same time. A sender now counts only until it starts without the change. An expiry after 10 s was undone, because above 512 validators the f+1 senders take longer than that.
+A model reviewer then stopped all validators with two holders that never ran at the same time. A sender now counts only until it starts without the change. An expiry after 10 s was undone, because above 512 validators the f+1 senders take longer than that. So a holder that is only stopped still counts, as a model tester has shown.
 
 **Cost.** An erased validator no longer learns of changes from its archive before it has asked the peers for 10 s. One that has passed a boundary among leaked keys stops at the word of f+1 later members, instead of one.
 
