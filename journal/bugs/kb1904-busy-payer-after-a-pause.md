@@ -23,7 +23,7 @@ With it, seed 3 of `TestSlowHostsRecoverFromAPartition` had 1.02% late, mostly o
 **Still open.** After an even partition of 10 validators for 5 s at 2,000/s, 1 of 8 seeds has 92% late. In a traced run, when the cut ends, a gateway that still suspects the sequencer forwards to the next lane, and both number the same coins.
 Contested coins then leave out the 7,000 entries behind them, and three checkpoints pass before those are final.
 Six validators show it at 1,000/s, which the expected failure uses. Those runs were not traced. Of the seeds 1 to 14, two failed (1 and 13) before the correction below, and four (4, 11, 12 and 13) after it.
-The test therefore changed from seed 1 to seed 13. Fourteen seeds cannot tell whether the correction made this case more frequent.
+After two bounds of KB23 were undone, seeds 12 and 15 of 16 failed. So the test now runs the seeds from 15 down to its first failure. So few seeds cannot tell whether the correction made this case more frequent.
 
 **Two regressions of the first fix,** found by a model tester on five processes at 300/s. The rule then applied at all times, and a sequencer had stopped only if it was both suspected and silent.
 No lane becomes silent while the others are idle, so a killed or paused sequencer delayed the payer by 4.5 s. A faulty one that delayed the forwards caused the backlog that protected it, and kept the payer at 3.1 s.

@@ -6,4 +6,6 @@
 
 **Fix.** The event loop adds that wait. In one run of the tester's script, none of 813 second requests at that gateway lacked the mark, and 2 of 303 new payments had it ([KB1506](kb1506-missing-repeat.md)).
 
+**What remains.** A second model tester, on a busy machine, still saw 3 to 4 of 80 repeats without the mark, against 45 before, and 4 to 13 of 80 new payments with it, against 1. The cause is unconfirmed. Both are listed under KB1506.
+
 **Test.** `TestAgeOfAFinalPaymentIncludesItsWaitForTheLog`.

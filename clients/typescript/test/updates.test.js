@@ -84,7 +84,8 @@ test("attestations need a checkpoint of the last 7 days, and a changed network e
   nowMillis++;
   await assert.rejects(client.submitPayment(signed, sale, { timeoutMillis: 1000 }), /confirms the validators/);
   nowMillis += 400 * DAY_MILLIS;
-  await assert.rejects(client.submitPayment(signed, sale, { timeoutMillis: 1000 }), /trust period/);
+  const clientWithReceipts = new voltra.Client({ network, gateways: await startGateways(context, [honestGateway]) });
+  await assert.rejects(clientWithReceipts.submitPayment(signed, sale, { timeoutMillis: 1000 }), /trust period/);
   await outdated.applyUpdate(decodeBase64(updates[0].update));
   await assert.rejects(outdated.applyUpdate(decodeBase64(updates[1].update)), voltra.TrustExpiredError);
   const loadedLate = new voltra.Network(genesis);

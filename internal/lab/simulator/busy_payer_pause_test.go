@@ -25,14 +25,16 @@ func TestBusyRangedPayerRecoversFromAPauseOfTheQuorum(t *testing.T) {
 	}
 }
 
-// Few seeds fail. If a change of the timing makes this one pass, try other seeds before removing the mark.
+// Few seeds fail, and any change of the timing changes which. The first failure ends the test.
 func TestBusyRangedPayerRecoversFromAnEvenPartition(t *testing.T) {
 	t.Parallel()
 	if knownbug.ExpectFailure(t, "KB1904", latencyFailure) {
 		return
 	}
 	config := getBusyPayerConfig(6)
-	config.Seed, config.WalletCount, config.Rate, config.BusyPayerRate, config.Seconds = 13, 2000, 1100, 1000, 15.3
+	config.WalletCount, config.Rate, config.BusyPayerRate, config.Seconds = 2000, 1100, 1000, 15.3
 	config.Faults = parseFaults(t, "partition,at=0s,for=5s,targets=50%")
-	requireLatencyFrom(t, runSafely(t, config), 5*time.Second+promisedRecoveryTime)
+	for config.Seed = 15; config.Seed >= 1; config.Seed-- {
+		requireLatencyFrom(t, runSafely(t, config), 5*time.Second+promisedRecoveryTime)
+	}
 }
