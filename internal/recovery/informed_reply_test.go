@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -38,8 +39,8 @@ func TestInformedReplyOfAPossibleOldKeyDoesNotCount(t *testing.T) {
 	}
 }
 
-// KB2360: a voter of the previous release stops its catch-up at that lag.
-func TestReplyAtTheLagLimitCountsBeforeWireVersion10(t *testing.T) {
+// runInformedTestAtVersion9 returns the phase after a stale test that needs an informed reply and one at the lag limit.
+func runInformedTestAtVersion9(t *testing.T) Phase {
 	f := newFixture(t, 131, Config{})
 	f.members.ProtocolVersion = wire.Version9
 	quorum := f.parameters.Quorum
@@ -47,5 +48,17 @@ func TestReplyAtTheLagLimitCountsBeforeWireVersion10(t *testing.T) {
 	f.sendReplies(quorum-1, quorum-1, Progress{HighestNumber: testStartNumber, AppliedNumber: testStartNumber - membership.MaxReplierLag})
 	f.sendReplies(quorum, quorum, Progress{HighestNumber: testStartNumber, AppliedNumber: testStartNumber, Disk: DiskStaleWithReplies})
 	f.runFor(StalledNetworkTimeout + time.Second)
-	require.True(t, f.GetPhase().HasPassed())
+	return f.GetPhase()
+}
+
+// KB2360: a voter of the previous release stops its catch-up at that lag.
+func TestReplyAtTheLagLimitCountsBeforeWireVersion10(t *testing.T) {
+	require.True(t, runInformedTestAtVersion9(t).HasPassed())
+}
+
+// The requester cannot distinguish the old key of a handover from that voter.
+func TestPossibleOldKeyConfirmsNoImageBeforeWireVersion10(t *testing.T) {
+	if !knownbug.ExpectFailure(t, "KB2220", "the stale test has counted a possible old key") {
+		require.False(t, runInformedTestAtVersion9(t).HasPassed(), "the stale test has counted a possible old key")
+	}
 }

@@ -7,4 +7,6 @@ But where n+f is odd, that signer can be an informed validator with a stale disk
 
 **Fix** (`recovery/staleness.go`). A test that needs informed replies counts no validator that is 4 checkpoints behind.
 
-**Test.** `TestInformedReplyDoesNotCountBesideAPossibleOldKey`, and its mutation.
+**Open at version 9,** also for an [informed old key](kb2361-informed-old-key.md). The limit was first built for both versions, and [halted a bare quorum](kb2360-lagging-voter-beside-an-informed-reply.md) beside a voter of dce93572, which stops its catch-up at that lag.
+
+**Tests.** `TestInformedReplyDoesNotCountBesideAPossibleOldKey`, and its mutation. `TestPossibleOldKeyConfirmsNoImageBeforeWireVersion10` is expected to fail.

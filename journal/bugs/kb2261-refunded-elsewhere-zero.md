@@ -6,4 +6,4 @@
 
 **Fix.** That parser returns `payment.ErrZeroAmount` for a valid zero, and the flag accepts it.
 
-**Test:** the end of `checkRefundAfterKeyReplacement`.
+**Test:** the end of `checkRefundAfterKeyReplacement`, which gets exit code 2 without the fix.

@@ -6,4 +6,4 @@
 
 **Fix.** Each command that signs with a wallet has the flag. The default stays, because an abandoned sale must not remain chargeable ([KB10](kb10-abandoned-sale.md)).
 
-**Tests.** `TestEachCommandThatPaysCanKeepSignedPayments`, and the refund with the key in `TestRetailCommands`.
+**Tests.** `TestEachCommandThatPaysCanKeepSignedPayments`, and the refund with the key in `TestRetailCommands`. Both fail without the flag, and the second also if the flag has no effect.

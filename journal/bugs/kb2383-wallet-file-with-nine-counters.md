@@ -6,4 +6,4 @@
 
 **Fix.** The last counter of a write is optional, and the CRC shows whether it is there. Version 4 is read in the same way.
 
-**Test.** `TestOpenReadsWritesWithoutTheLastCounter`.
+**Test.** `TestOpenReadsWritesWithoutTheLastCounter`, which gets that error without the fix.
