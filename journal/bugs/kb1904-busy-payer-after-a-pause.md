@@ -1,7 +1,7 @@
 # KB1904: a busy payer does not recover from a pause
 
 **Found by** a model tester, on five processes with worldwide delays. Two paused for 3 s, while one payer sent 1,500 ranged payments/s. Up to 68% had no outcome, for 24 to over 74 s. Without the pause the p99 was 0.55 s.
-dce93572 has it too: 36% had no outcome, for 44 s, and it also showed at 500/s. It is a form of [KB350](kb350-second-entry-holds-a-coin.md) that sustains itself. **Mostly fixed.**
+dce93572 has it too: 36% had no outcome, for 44 s, and it also showed at 500/s. It is a form of [KB350](kb350-second-entry-holds-a-coin.md) that sustains itself. **Fixed for a pause, open for a partition.**
 
 **Cause,** from simulated traces of the batches and forwards. Any one payment of the backlog that timed out changed the payer's sequencer, also one that had an entry already, and that retry went to two lanes.
 Two retries among 5,000 payments sufficed. Several lanes then numbered the same coins, and the wait for that conflict caused the next timeouts.
@@ -20,10 +20,18 @@ A sequencer runs while its statuses arrive, even if its lane is silent: one gate
 That row precedes the rule for a silent sequencer, and had a further rule that was undone: one lane for every second entry of a payment with a sequencer.
 With it, seed 3 of `TestSlowHostsRecoverFromAPartition` had 1.02% late, mostly of frequent payers. Dropping blocked forwards outside the sequencer's lane, and sending payments behind a gap to the sequencer, changed nothing. The tester's processes were not run again.
 
-**Still open.** After an even partition of 10 validators for 5 s at 2,000/s, 1 of 8 seeds has 92% late. In a traced run, when the cut ends, a gateway that still suspects the sequencer forwards to the next lane, and both number the same coins.
+**Still open.** After an even partition of 10 validators for 5 s at 2,000/s, most seeds fail. In a traced run, when the cut ends, a gateway that still suspects the sequencer forwards to the next lane, and both number the same coins.
 Contested coins then leave out the 7,000 entries behind them, and three checkpoints pass before those are final.
-Six validators show it at 1,000/s, which the expected failure uses. Those runs were not traced. Of the seeds 1 to 14, two failed (1 and 13) before the correction below, and four (4, 11, 12 and 13) after it.
-After two bounds of KB23 were undone, seeds 12 and 15 of 16 failed. So the test now runs the seeds from 15 down to its first failure. So few seeds cannot tell whether the correction made this case more frequent.
+
+| Commit | Failing seeds of 21 to 30 |
+|---|---|
+| 1cff97f4 | 9 |
+| 2f94f5ab, with the first fix | 1 |
+| 018685cb, with the correction below | 8 |
+| d43539fc | 9, and 11 of the seeds 21 to 32 |
+
+**A smaller test hid that loss.** To save time, the expected failure had been reduced to six validators at 1,000/s, and its seeds were changed whenever they passed.
+There 2 of 14 seeds failed before the correction and 4 after it, which looked like noise. The test has its original size and seeds again.
 
 **Two regressions of the first fix,** found by a model tester on five processes at 300/s. The rule then applied at all times, and a sequencer had stopped only if it was both suspected and silent.
 No lane becomes silent while the others are idle, so a killed or paused sequencer delayed the payer by 4.5 s. A faulty one that delayed the forwards caused the backlog that protected it, and kept the payer at 3.1 s.

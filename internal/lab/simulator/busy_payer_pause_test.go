@@ -25,16 +25,15 @@ func TestBusyRangedPayerRecoversFromAPauseOfTheQuorum(t *testing.T) {
 	}
 }
 
-// Few seeds fail, and any change of the timing changes which. The first failure ends the test.
+// A single seed can pass after any change of the timing, so the test needs all of them.
 func TestBusyRangedPayerRecoversFromAnEvenPartition(t *testing.T) {
 	t.Parallel()
 	if knownbug.ExpectFailure(t, "KB1904", latencyFailure) {
 		return
 	}
-	config := getBusyPayerConfig(6)
-	config.WalletCount, config.Rate, config.BusyPayerRate, config.Seconds = 2000, 1100, 1000, 15.3
+	config := getBusyPayerConfig(10)
 	config.Faults = parseFaults(t, "partition,at=0s,for=5s,targets=50%")
-	for config.Seed = 15; config.Seed >= 1; config.Seed-- {
+	for config.Seed = 21; config.Seed <= 32; config.Seed++ {
 		requireLatencyFrom(t, runSafely(t, config), 5*time.Second+promisedRecoveryTime)
 	}
 }
