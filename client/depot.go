@@ -164,27 +164,24 @@ func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []F
 		}
 	}
 	settling, captures := d.mergeFares(fares, config.CapturesOpenHolds)
-	var dueIndexes, expiredHoldIndexes []int
-	for index, capture := range captures {
-		if capture.Status == CaptureUnknown {
-			dueIndexes = append(dueIndexes, index)
-		} else if capture.Status == CaptureOpen && hasVoucherExpired(&settling[index].Voucher.Voucher) {
-			expiredHoldIndexes = append(expiredHoldIndexes, index)
+	var dueTasks, expiredHoldTasks []*captureTask
+	for index, fare := range settling {
+		task := &captureTask{fare: fare, capture: &captures[index], record: d.records[fare.Voucher.Voucher]}
+		if task.capture.Status == CaptureUnknown {
+			dueTasks = append(dueTasks, task)
+		} else if task.capture.Status == CaptureOpen && hasVoucherExpired(&fare.Voucher.Voucher) {
+			expiredHoldTasks = append(expiredHoldTasks, task)
 		}
 	}
-	resolveFares := func(indexes []int, resolveFare func(context.Context, *Fare, *Capture) error) {
-		runInSlots(indexes, func(index int) {
-			if err := resolveFare(ctx, settling[index], &captures[index]); err != nil {
-				captures[index].Detail = err.Error()
-			}
-		})
-		d.checkLateCaptures(ctx)
-	}
-	// The largest go first: one can be the operator's first deposit, for which the small ones wait in their slots.
-	slices.SortStableFunc(dueIndexes, func(first, second int) int { return cmp.Compare(captures[second].Amount, captures[first].Amount) })
+	// The largest go first: one can be the operator's first deposit, without which the small ones are declined.
+	slices.SortStableFunc(dueTasks, func(first, second *captureTask) int { return cmp.Compare(second.capture.Amount, first.capture.Amount) })
 	// Reads that only classify a fare follow all due captures, which can expire during such a read.
-	resolveFares(dueIndexes, d.captureVoucher)
-	resolveFares(expiredHoldIndexes, d.explainExpiredHold)
+	dueTasks = runCapturePass(ctx, dueTasks, d.sendFirstCapture)
+	dueTasks = runCapturePass(ctx, dueTasks, d.resumeCapture)
+	d.checkLateCaptures(ctx)
+	runCapturePass(ctx, dueTasks, d.resolveCapture)
+	runCapturePass(ctx, expiredHoldTasks, d.explainExpiredHold)
+	d.checkLateCaptures(ctx)
 	d.attributeNumbers(settling, captures)
 	d.attributeOverdrafts(settling, captures)
 	return appendUnderpaidFares(settling, captures), nil
@@ -202,59 +199,6 @@ func runInSlots[T any](items []T, process func(T)) {
 		})
 	}
 	running.Wait()
-}
-
-// captureVoucher signs a further capture only after the verified end of the previous one: its outcome, or the checkpoint of its last epoch.
-func (d *depot) captureVoucher(ctx context.Context, fare *Fare, capture *Capture) (err error) {
-	voucher := &fare.Voucher.Voucher
-	record, isRecorded := d.records[*voucher]
-	if isCaptured, err := d.isNumberCaptured(ctx, voucher); err != nil {
-		return err
-	} else if isCaptured {
-		capture.Status = CaptureUnattributed // attributeNumbers compares the vouchers.
-		return nil
-	}
-	isRecorded = isRecorded && record.Status != payment.StatusFinal && !d.isBeyondLedger(&record)
-	var refusal error
-	defer func() { err = errors.Join(err, refusal) }()
-	for isResumed := isRecorded && record.Status == payment.StatusPending; ctx.Err() == nil; isRecorded, isResumed = true, false {
-		timeout := forgottenOutcomeTimeout
-		if isRecorded && !isResumed {
-			if err := d.explainRefusal(ctx, fare, capture, &record); capture.Status != CaptureUnknown {
-				refusal = nil
-				return errors.Join(err, d.confirmLoss(ctx, voucher, capture))
-			} else if err != nil {
-				return err
-			}
-		}
-		if !isResumed {
-			if record, err = d.signCapture(ctx, fare, &record); err != nil {
-				return err
-			}
-			timeout = payment.MaxRangedLifetime // A declined capture is refused only after its last epoch.
-		}
-		isForeign := !isResumed && d.isProvenFinal(ctx, &record.Payment)
-		result, err := d.submitCapture(ctx, &record.Payment, timeout)
-		if result.Evidence == "" && isResumed { // The validators can have forgotten its outcome, but its register never does.
-			record.Epoch, refusal = record.Payment.LastEpoch, err
-			continue
-		} else if result.Evidence == "" {
-			return err
-		}
-		// A duplicate has moved no money: another voucher of the reserve has the same reference.
-		record.Status, record.Epoch, refusal = result.Status, result.Epoch, err
-		isFirst, err := d.recordOutcome(&record)
-		if result.Status == payment.StatusFinal {
-			// Another journal can have sent the same payment before, and this one for a voucher that differs only in its amount.
-			if capture.Status = CaptureUnattributed; isFirst && !isForeign {
-				capture.setCaptured(CaptureFinal, &record.Payment, d.network)
-			}
-			return err
-		} else if err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
 }
 
 // isNumberCaptured compares a final capture of the journal with its register, because a restore of the network can have lost it.
@@ -369,12 +313,6 @@ func (d *depot) isProvenFinal(ctx context.Context, signed *payment.Signed) bool 
 		return err == nil && result.Status == payment.StatusFinal, nil
 	}))
 	return err == nil && isFinal
-}
-
-func (d *depot) submitCapture(ctx context.Context, signed *payment.Signed, timeout time.Duration) (Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return d.client.Submit(ctx, signed, ExpectAnySale())
 }
 
 // signCapture records the capture that follows previous, which can be the zero value.

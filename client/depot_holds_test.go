@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -158,10 +157,8 @@ func TestRegisterReadsDelayNoCaptureDuringTheGrace(t *testing.T) {
 	})
 }
 
+// KB2311
 func TestExpiredFaresDelayNoDueCapture(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB2311", "status of the due fare") {
-		return
-	}
 	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
 		f.requireReserve("reserve", 20_000, 5*time.Minute)
 		fares := createFareSeries(f, f.takeFare("reserve", 100), maxConcurrentCaptures)

@@ -13,13 +13,13 @@ import (
 // explanationTimeout covers the last epoch of a capture. After it, a reserve without proofs no longer delays the other fares.
 const explanationTimeout = time.Minute
 
-// explainRefusal sets the result of a voucher whose capture cannot apply after the epoch of record, unless proven accounts allow another capture.
+// explainRefusal sets the result of a voucher whose capture cannot apply after the epoch of its record, unless proven accounts allow another capture.
 // The register is read after the balance, so it reflects every capture that has lowered that balance.
-func (d *depot) explainRefusal(ctx context.Context, fare *Fare, capture *Capture, record *journalRecord) error {
+func (d *depot) explainRefusal(ctx context.Context, task *captureTask) error {
 	ctx, cancel := context.WithTimeout(ctx, explanationTimeout)
 	defer cancel()
-	voucher := &fare.Voucher.Voucher
-	for minCheckpoint, outdatedError := record.Epoch, error(nil); ; {
+	voucher, capture := &task.fare.Voucher.Voucher, task.capture
+	for minCheckpoint, outdatedError := task.record.Epoch, error(nil); ; {
 		account, err := d.client.readExistingAccount(ctx, capture.Reserve, minCheckpoint)
 		if err != nil {
 			return errors.Join(outdatedError, err)
@@ -28,17 +28,16 @@ func (d *depot) explainRefusal(ctx context.Context, fare *Fare, capture *Capture
 		if err != nil {
 			return err
 		}
-		classified, now, grace := *capture, time.Now(), payment.CaptureGrace{}
-		if max(now.Unix(), account.Checkpoint.Cutoff.Unix()) >= int64(voucher.ExpiresAt) {
-			if grace, err = d.client.readCaptureGrace(ctx, account.Checkpoint.Number); err != nil {
-				return err
-			}
+		classified, now := *capture, time.Now()
+		grace, err := d.readGraceIfExpired(ctx, voucher, account, now)
+		if err != nil {
+			return err
 		}
 		classifyRefusal(&classified, voucher, account, register, grace, now)
 		// An older checkpoint can lack the deposit that the voucher was signed for, or its capture. A register only rises.
 		if classified.Status != CaptureLost || account.hasCurrentCheckpoint && d.startTime.Sub(account.Checkpoint.Cutoff) <= maxClockOffset {
 			if *capture = classified; capture.Status == CaptureUnattributed {
-				return d.recoverCapture(ctx, fare, capture, record, register.Checkpoint.Number)
+				return d.recoverCapture(ctx, task.fare, capture, &task.forgottenRecord, register.Checkpoint.Number)
 			}
 			return nil
 		}
@@ -47,15 +46,42 @@ func (d *depot) explainRefusal(ctx context.Context, fare *Fare, capture *Capture
 	}
 }
 
+// readGraceIfExpired returns the zero value if voucher has expired neither at now nor in the checkpoint of account.
+func (d *depot) readGraceIfExpired(ctx context.Context, voucher *payment.Voucher, account Account, now time.Time) (payment.CaptureGrace, error) {
+	if max(now.Unix(), account.Checkpoint.Cutoff.Unix()) < int64(voucher.ExpiresAt) {
+		return payment.CaptureGrace{}, nil
+	}
+	return d.client.readCaptureGrace(ctx, account.Checkpoint.Number)
+}
+
+// allowsAnotherCapture is explainRefusal without the evidence that only a loss needs. It is false after a failed read.
+// It accepts a claim that the register is absent, because the ledger refuses a second capture of a voucher.
+func (d *depot) allowsAnotherCapture(ctx context.Context, task *captureTask) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*forgottenOutcomeTimeout)
+	defer cancel()
+	voucher, classified, now := &task.fare.Voucher.Voucher, *task.capture, time.Now()
+	account, err := d.client.readExistingAccount(ctx, classified.Reserve, task.record.Epoch)
+	if err != nil {
+		return false
+	}
+	grace, err := d.readGraceIfExpired(ctx, voucher, account, now)
+	// The register is read last, because the read of an absent one waits for a silent gateway.
+	if classifyRefusal(&classified, voucher, account, Account{}, grace, now); err != nil || classified.Status != CaptureUnknown {
+		return false
+	}
+	register, err := d.client.readAccountAfter(ctx, payment.ComputeRegisterAddress(classified.Reserve, voucher.Number/payment.VouchersPerRegister), account.Checkpoint.Number)
+	return err == nil && voucher.IsCapturable(register.NextSequence)
+}
+
 // explainExpiredHold sets the result of an open fare whose voucher has expired by the device's clock. It stays CaptureOpen during a grace.
-func (d *depot) explainExpiredHold(ctx context.Context, fare *Fare, capture *Capture) error {
-	open := *capture
+func (d *depot) explainExpiredHold(ctx context.Context, task *captureTask) error {
+	capture, open := task.capture, *task.capture
 	capture.Status = CaptureUnknown
-	err := d.explainRefusal(ctx, fare, capture, &journalRecord{})
+	err := d.explainRefusal(ctx, task)
 	if err == nil && (capture.Status == CaptureUnknown || capture.Loss == LossUnfunded) { // The balance can still cover its completion.
 		*capture = open
 	}
-	return errors.Join(err, d.confirmLoss(ctx, &fare.Voucher.Voucher, capture))
+	return errors.Join(err, d.confirmLoss(ctx, &task.fare.Voucher.Voucher, capture))
 }
 
 // hasVoucherExpired uses the device's clock.
@@ -84,7 +110,7 @@ func classifyRefusal(capture *Capture, voucher *payment.Voucher, account, regist
 	}
 }
 
-// recoverCapture adds the voucher's final capture to the journal if a gateway proves one. record is the latest capture of this journal,
+// recoverCapture adds the voucher's final capture to the journal if a gateway proves one. record is a capture of this journal without an outcome, or the zero value,
 // and the voucher's register forbids any after checkpoint.
 func (d *depot) recoverCapture(ctx context.Context, fare *Fare, capture *Capture, record *journalRecord, checkpoint uint64) error {
 	if _, isCaptured := d.getFinalCapture(&fare.Voucher.Voucher); isCaptured {

@@ -92,6 +92,9 @@ func (s *submission) deliverNotices(ctx context.Context) {
 	}
 	if decline := s.decline; decline != nil && !s.isDeclineDelivered {
 		s.isDeclineDelivered = true
+		if s.onDecline != nil {
+			c.runUnlocked(s.onDecline)
+		}
 		s.reportDecline(*decline)
 		if ctx.Err() == nil {
 			close(s.voidAllowed)

@@ -76,6 +76,7 @@ type submission struct {
 	group          *paymentGroup // nil unless the submission stands for that group, and has no result of its own
 	endsAt         claimSet
 	onGap          func() // unless it is nil, gets the first claim of a sequence gap
+	onDecline      func() // unless it is nil, gets the first decline
 	onArchiveWait  func() // unless it is nil, is called under the mutex when endTime is set
 	startTime      time.Time
 	sale           Sale

@@ -7,7 +7,7 @@ import type { Header } from "./header.js";
 import { runWithTimeout, waitMillis } from "./http.js";
 import { type SignedPayment, computePaymentId } from "./payment.js";
 import { computeLastEpoch } from "./ranged.js";
-import { DEFAULT_TIMEOUT_MILLIS, type Result, Submission, type SubmissionContext } from "./submission.js";
+import { DEFAULT_TIMEOUT_MILLIS, type Result, Submission, type SubmissionContext, type SubmissionHooks } from "./submission.js";
 
 const CERTIFIED_TIMEOUT_MILLIS = 60_000;
 /** It is short, because no void can refuse a payment of a reserve: its refusal waits for its last epoch. */
@@ -94,8 +94,8 @@ export class CertifiedCall {
   }
 
   /** Returns the submission of a payment of a reserve. */
-  async createSubmission(signed: SignedPayment): Promise<Submission> {
-    return new Submission(this.context, signed, await computePaymentId(this.context.network.id, signed), signed, this.options);
+  async createSubmission(signed: SignedPayment, hooks?: SubmissionHooks): Promise<Submission> {
+    return new Submission(this.context, signed, await computePaymentId(this.context.network.id, signed), signed, this.options, undefined, hooks);
   }
 
   /** Signs a release again if it has only missed its last epoch. */

@@ -73,6 +73,8 @@ export interface SubmissionHooks {
   expiryVoidBody?: string;
   /** Gets the first claim of a sequence gap. */
   onGap?(): void;
+  /** Gets the first decline. */
+  onDecline?(): void;
   /** Gets each answer without an outcome. claim is absent if that is an error. */
   onClaim?(gateway: string, claim?: GatewayClaim): void;
 }
@@ -283,6 +285,7 @@ export class Submission {
     if (code === "expired") this.#recordClock(response);
     if (this.#declineCode) return;
     this.#declineCode = code;
+    if (!this.#hasEnded) this.hooks.onDecline?.();
     this.#reportDecline(code);
   }
 

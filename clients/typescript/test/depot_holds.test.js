@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import * as voltra from "../dist/index.js";
-import { network } from "./fixture.js";
+import { network, startGateways } from "./fixture.js";
 import { createStorage } from "./memory_storage.js";
 import { operator, startLedger, takeFare } from "./reserve_ledger.js";
 
@@ -105,4 +105,43 @@ test("KB2343: a malformed tap_id is not written to the journal", async (context)
   assert.equal(await ledger.captureFares([{ ...completion, tap_id: "not hex" }], journal), "lost invalid");
   assert.deepEqual(await journal.readLines(), []);
   assert.equal(await ledger.captureFares([{ ...completion, tap_id: null }], journal), "captured 275");
+});
+
+/** Returns 129 expired fares of 10, and a due one of 5. */
+async function takeExpiredFaresAndDueFare(ledger, wallet) {
+  await ledger.fundReserve(wallet, 4000n, HOUR_SECONDS);
+  const expiredFares = await takeFareSeries(wallet, "single");
+  ledger.passSeconds(2 * HOUR_SECONDS);
+  await ledger.fundReserve(wallet, 4000n, HOUR_SECONDS);
+  return [...expiredFares, await takeFare(wallet, 5n)];
+}
+
+test("KB2311: first captures precede the account reads for refused ones", async (context) => {
+  const { ledger, wallet } = await startWithHold(context);
+  const [fares, expectedBalance] = [await takeExpiredFaresAndDueFare(ledger, wallet), ledger.balance - 5n];
+  const { statuses, balanceAtFirstRead } = await captureAndObserveFirstRead(ledger, fares);
+  assert.equal(statuses.at(-1), "captured");
+  assert.equal(balanceAtFirstRead, expectedBalance);
+});
+
+test("KB2311: declined captures delay no first capture", async (context) => {
+  const [{ ledger, wallet }, cancellation] = [await startWithHold(context), new AbortController()];
+  const [fares, expectedBalance] = [await takeExpiredFaresAndDueFare(ledger, wallet), ledger.balance - 5n];
+  ledger.declinesPayment = ({ amount }) => amount === 10n;
+  ledger.onRequest = () => void (ledger.balance === expectedBalance && cancellation.abort());
+  const options = { key: operator, journal: createStorage(), timeoutMillis: 40_000, signal: cancellation.signal };
+  const captures = await new voltra.Client({ network, gateways: ledger.gateways }).captureFares(fares, options);
+  assert.equal(ledger.balance, expectedBalance);
+  assert.match(captures[0].detail, /declined it with expired/);
+});
+
+test("KB2311: a second capture needs no report of an absent register from each gateway", async (context) => {
+  const [{ ledger, wallet }, journal] = [await startWithHold(context), createStorage()];
+  const fares = [await takeFare(wallet, 200n)];
+  ledger.balance = 100n;
+  assert.equal(await ledger.captureFares(fares, journal), "lost unfunded 200 dishonest");
+  ledger.balance = 2000n;
+  const gateways = [...ledger.gateways, ...(await startGateways(context, [() => [500, {}]]))];
+  const [capture] = await new voltra.Client({ network, gateways }).captureFares(fares, { key: operator, journal });
+  assert.equal(capture.status, "captured");
 });

@@ -13,7 +13,7 @@ const address = await voltra.computeReserveAddress(reserve);
 export const getNowSeconds = () => Math.floor(Date.now() / 1000);
 export const createRequest = (amount) => ({ payee: operator.address, amount, reference: voltra.createReference() });
 
-/** onRequest observes each URL, beforeLock runs once before the next lock, and saleResponse answers each search for a capture. servesLookups enables the status and the receipt of final payments. */
+/** onRequest observes each URL, beforeLock runs once before the next lock, and saleResponse answers each search for a capture. servesLookups enables the status and the receipt of final payments. A payment for which declinesPayment is true stays pending. */
 export async function startLedger(context) {
   const ledger = { balance: 0n, sequence: 0n, registers: new Map(), finalTimes: new Map(), depositCount: 0, addedAgeMillis: 0, clockLagSeconds: 0, saleResponse: { payments: [] } };
   const applyPayment = ({ amount, expiresAt, ranged: { kind, nonce } }) => {
@@ -49,6 +49,7 @@ export async function startLedger(context) {
       ledger.beforeLock = undefined;
     }
     await delays.get(id); // A retry waits too.
+    if (ledger.declinesPayment?.(signed)) return url.pathname.endsWith("/outcomes") ? [202, { payment_id: id, status: "pending" }] : [422, { code: "expired" }];
     if (!ledger.finalTimes.has(id) && !ledger.replay && applyPayment(signed)) ledger.finalTimes.set(id, Date.now());
     const [status, body] = attestOutcome(id, ledger.finalTimes.has(id) ? "final" : "refused", [...Array(10).keys()]);
     return [status, { ...body, age_ms: ledger.addedAgeMillis + Date.now() - (ledger.finalTimes.get(id) ?? Date.now()) }];

@@ -1,19 +1,19 @@
-// Captures the fares of readers. client/depot.go and depot_losses.go do the same.
+// Captures the fares of readers. client/depot.go, depot_captures.go and depot_losses.go do the same.
 import type { Account } from "../account.js";
 import { decodeHex } from "../bytes.js";
-import { type CertifiedCall, RESERVE_PAYMENT_LIFETIME_SECONDS, runCertifiedCall } from "../certified_call.js";
+import { CertifiedCall, RESERVE_PAYMENT_LIFETIME_SECONDS, runCertifiedCall } from "../certified_call.js";
 import { CheckpointReader, isRecent } from "../checkpoint.js";
 import type { Fare } from "../fare_reader.js";
 import type { Header } from "../header.js";
 import { type Key, type Payment, type Sale, type SignedPayment, computePaymentId } from "../payment.js";
 import { queryReceipt } from "../query.js";
-import { DEFAULT_TIMEOUT_MILLIS } from "../submission.js";
+import { DEFAULT_TIMEOUT_MILLIS, type Submission } from "../submission.js";
 import { parseUint64 } from "../values.js";
 import { type EndorsedVoucher, type Voucher, computeReserveAddress, hasValidSignatures, parseVoucher } from "../voucher.js";
 import { MAX_SALE_PAYMENTS, SaleReader, findProvenPayment } from "../wait_request.js";
 import type { WalletStorage } from "../wallet/storage.js";
 import { readCaptureGrace } from "./account.js";
-import { type CaptureState, type Tap, classifyRefusal, mergeTaps, precedesExpiry } from "./fares.js";
+import { type CaptureState, type RefusalEvidence, type Tap, classifyRefusal, mergeTaps, precedesExpiry } from "./fares.js";
 import { CaptureJournal, type JournalRecord, formatNumberKey, formatReserveKey, formatVoucherKey } from "./journal.js";
 import { computeRegisterAddress, getRegisterIndex, getVoucher, isCapturable, signCapture } from "./payments.js";
 
@@ -22,6 +22,8 @@ const MAX_CONCURRENT_CAPTURES = 128;
 export const CAPTURE_TIMEOUT_MILLIS = 600_000;
 /** Covers the last epoch of a capture. After it, a reserve without proofs no longer delays the other fares. */
 const EXPLANATION_TIMEOUT_MILLIS = 60_000;
+/** How long a capture keeps its slot after a decline, in which it reaches other gateways. Its refusal follows only its last epoch. */
+const DECLINED_CAPTURE_TIMEOUT_MILLIS = 2000;
 /** How far the device's clock can be ahead of the network. */
 const MAX_CLOCK_OFFSET_MILLIS = 3000;
 /** Exceeds the distance from a recent checkpoint to the last epoch of any capture that was signed on its chain. */
@@ -50,6 +52,15 @@ interface Item {
   voucher: Voucher;
   tap: Tap;
   capture: Capture;
+  /** The latest capture of the voucher. */
+  record?: JournalRecord | undefined;
+  /** These describe record. isForeign means that another journal has sent the same payment before. */
+  isSignedInCall?: boolean;
+  isForeign?: boolean;
+  /** A pending capture that has ended without a verified outcome, so it can have applied. */
+  forgottenCapture?: SignedPayment;
+  /** Why the latest submission has no outcome. */
+  submissionDetail?: string | undefined;
 }
 
 interface ParsedFare {
@@ -58,6 +69,14 @@ interface ParsedFare {
 }
 
 const hasExpired = ({ expiresAt }: Voucher) => expiresAt <= Date.now() / 1000;
+
+/** Reads the grace if voucher has expired. Without register, the evidence is that of an absent one. */
+async function readRefusalEvidence(call: CertifiedCall, voucher: Voucher, { balance, checkpoint }: Account, register?: Account): Promise<RefusalEvidence> {
+  const getSeconds = (millis = 0) => Math.floor(millis / 1000);
+  const [balanceCutoffSeconds, nowSeconds] = [getSeconds(checkpoint!.cutoffMillis), getSeconds(Date.now())];
+  const grace = Math.max(nowSeconds, balanceCutoffSeconds) >= voucher.expiresAt ? await readCaptureGrace(call, checkpoint!.number) : undefined;
+  return { balance, balanceCutoffSeconds, register: register?.nextSequence ?? 0n, registerCutoffSeconds: getSeconds(register?.checkpoint?.cutoffMillis), nowSeconds, grace };
+}
 
 /** Returns each distinct fare once, and a result for each malformed one. */
 function parseFares(fares: readonly Fare[]): { parsedFares: Iterable<ParsedFare>; malformedCaptures: Capture[] } {
@@ -83,20 +102,26 @@ async function runInSlots<T>(items: readonly T[], processItem: (item: T) => Prom
   }));
 }
 
+/** Returns the items that have neither a result nor an error after runStep. */
+async function runCapturePass(items: readonly Item[], runStep: (item: Item) => Promise<void>): Promise<Item[]> {
+  await runInSlots(items, (item) => runStep(item).catch((error) => void (item.capture.detail = [`${error?.message ?? error}`, item.submissionDetail].filter(Boolean).join("; "))));
+  return items.filter(({ capture }) => capture.status === "unknown" && capture.detail === undefined);
+}
+
 export async function captureFares(call: CertifiedCall, options: DepotOptions, fares: readonly Fare[]): Promise<Capture[]> {
   const depot = new Depot(call, options.key, new CaptureJournal(options.journal, await options.journal.readLines()));
   const { parsedFares, malformedCaptures } = parseFares(fares);
   const items = await depot.mergeFares(parsedFares, options.capturesOpenHolds === true);
-  // The largest go first: one can be the operator's first deposit, for which the small ones wait.
-  const dueItems = items.filter(({ capture }) => capture.status === "unknown").sort((first, second) => Number(second.capture.amount - first.capture.amount));
+  // The largest go first: one can be the operator's first deposit, without which the small ones are declined.
+  let dueItems = items.filter(({ capture }) => capture.status === "unknown").sort((first, second) => Number(second.capture.amount - first.capture.amount));
   const expiredHolds = items.filter(({ voucher, capture }) => capture.status === "open" && hasExpired(voucher));
-  const resolveItems = async (selectedItems: readonly Item[], resolveItem: (item: Item) => Promise<void>) => {
-    await runInSlots(selectedItems, (item) => resolveItem(item).catch((error) => void (item.capture.detail = `${error?.message ?? error}`)));
-    await depot.checkLateCaptures();
-  };
   // Reads that only classify a fare follow all due captures, which can expire during such a read.
-  await resolveItems(dueItems, (item) => depot.captureVoucher(item));
-  await resolveItems(expiredHolds, (item) => depot.explainExpiredHold(item));
+  dueItems = await runCapturePass(dueItems, (item) => depot.sendFirstCapture(item));
+  dueItems = await runCapturePass(dueItems, (item) => depot.resumeCapture(item));
+  await depot.checkLateCaptures();
+  await runCapturePass(dueItems, (item) => depot.resolveCapture(item));
+  await runCapturePass(expiredHolds, (item) => depot.explainExpiredHold(item));
+  await depot.checkLateCaptures();
   await depot.attributeNumbers(items);
   depot.attributeOverdrafts(items);
   // Another journal has captured the vouchers of these for cheaper fares.
@@ -105,6 +130,10 @@ export async function captureFares(call: CertifiedCall, options: DepotOptions, f
   return [...malformedCaptures, ...items.map(({ capture }) => capture), ...losses];
 }
 
+/**
+ * Processes its due fares in three passes, so that no wait for a refusal and no evidence of a loss delays a capture: sendFirstCapture, resumeCapture and resolveCapture.
+ * It signs a further capture of a voucher only after the verified end of the previous one: its outcome, or the checkpoint of its last epoch.
+ */
 class Depot {
   readonly #networkId: string;
   /** Follows the signing of all fares. */
@@ -131,7 +160,7 @@ class Depot {
     const [items, groups] = [[] as Item[], new Map<string, { voucher: Voucher; taps: Tap[] }>()];
     const addItem = async (voucher: Voucher, { tap, ...state }: CaptureState & { tap: Tap; detail?: string }) => {
       const { owner, number, reference } = voucher;
-      items.push({ voucher, tap, capture: { reserve: await computeReserveAddress(voucher), owner, number, reference, amount: tap.amount, ...state } });
+      items.push({ voucher, tap, record: this.journal.getRecord(voucher), capture: { reserve: await computeReserveAddress(voucher), owner, number, reference, amount: tap.amount, ...state } });
     };
     for (const { voucher, tap } of fares) {
       const [detail, key] = [await this.#findInvalidField(voucher, tap), formatVoucherKey(voucher)];
@@ -147,36 +176,83 @@ class Depot {
     return items;
   }
 
-  /** Signs a further capture only after the verified end of the previous one: its outcome, or the checkpoint of its last epoch. */
-  async captureVoucher(item: Item): Promise<void> {
-    const { voucher, tap, capture } = item;
-    if (await this.#isNumberCaptured(item)) return void (capture.status = "unattributed"); // attributeNumbers compares the vouchers.
-    let record = this.journal.getRecord(voucher);
-    if (record && (record.status === "final" || (await this.#isBeyondLedger(record)))) record = undefined;
-    for (let isResumed = record?.status === "pending"; ; isResumed = false) {
-      this.call.signal.throwIfAborted();
-      if (record && !isResumed && (await this.#explainRefusal(item, record))) return;
-      if (!record || !isResumed) {
-        // After a duplicate, the capture of another voucher has settled each request with that last epoch.
-        const lastEpoch = Math.max(await this.#getLastEpoch(), record?.status === "duplicate" ? record.payment.ranged!.lastEpoch + 1 : 0);
-        record = { status: "pending", payment: await signCapture(this.#networkId, this.key, voucher, tap.amount, lastEpoch), type: tap.type, tap_id: tap.tapId };
-        await this.journal.appendRecord(record);
-      }
-      const isForeign = !isResumed && (await this.#isProvenFinal(record.payment));
-      const submission = await this.call.createSubmission(record.payment);
-      const verdict = await submission.awaitVerdict(isResumed ? DEFAULT_TIMEOUT_MILLIS : Infinity);
-      if (verdict.kind === "unknown" && isResumed) { // The validators can have forgotten its outcome, but its register never does.
-        await submission.buildResult(verdict).catch(() => {}); // It only ends the submission.
-        record = { ...record, epoch: record.payment.ranged!.lastEpoch };
-        continue;
-      }
-      if (verdict.kind === "unknown" || verdict.value === "invalid_signature") return void (await submission.buildResult(verdict)); // It throws the cause.
-      // A duplicate has moved no money: another voucher of the reserve has the same reference.
-      record = { ...record, status: verdict.value.status as JournalRecord["status"], epoch: verdict.value.epoch };
-      await submission.buildResult(verdict).catch(() => {}); // The record has the refusal.
-      if (record.status === "final") return this.#recordFinalCapture(item, record, !isForeign);
-      await this.journal.appendRecord(record);
+  /** Skips a voucher that the journal has, or whose number it has. It reads no account. */
+  async sendFirstCapture(item: Item): Promise<void> {
+    if (!item.record && !this.journal.getJournaledCapture(item.voucher) && !this.journal.getFinalCapture(item.voucher)) await this.#sendCapture(item);
+  }
+
+  /** Awaits the end of the latest capture, and sends one more if the accounts allow it. It reports no loss. */
+  async resumeCapture(item: Item): Promise<void> {
+    if (!item.isSignedInCall) {
+      if (await this.#isNumberCaptured(item)) return void (item.capture.status = "unattributed"); // attributeNumbers compares the vouchers.
+      if (!item.record || item.record.status === "final" || (await this.#isBeyondLedger(item.record))) return this.#sendCapture(item);
     }
+    await this.#awaitCaptureEnd(item);
+    if (item.capture.status === "unknown" && (await this.#allowsAnotherCapture(item))) await this.#sendCapture(item);
+  }
+
+  /** Explains each refusal, and captures again until the voucher has a result. */
+  async resolveCapture(item: Item): Promise<void> {
+    while (item.capture.status === "unknown") {
+      this.call.signal.throwIfAborted();
+      await this.#awaitCaptureEnd(item);
+      if (item.capture.status === "unknown" && !(await this.#explainRefusal(item))) await this.#sendCapture(item);
+    }
+  }
+
+  /** Signs a capture and submits it. A declined one stays pending. */
+  async #sendCapture(item: Item): Promise<void> {
+    const { voucher, tap, record: previous } = item;
+    this.call.signal.throwIfAborted();
+    // After a duplicate, the capture of another voucher has settled each request with that last epoch.
+    const lastEpoch = Math.max(await this.#getLastEpoch(), previous?.status === "duplicate" ? previous.payment.ranged!.lastEpoch + 1 : 0);
+    const payment = await signCapture(this.#networkId, this.key, voucher, tap.amount, lastEpoch);
+    await this.journal.appendRecord((item.record = { status: "pending", payment, type: tap.type, tap_id: tap.tapId }));
+    [item.isSignedInCall, item.isForeign] = [true, await this.#isProvenFinal(payment)];
+    let declineTimer: ReturnType<typeof setTimeout> | undefined;
+    const declineTimeout = new AbortController();
+    const onDecline = () => void (declineTimer = setTimeout(() => declineTimeout.abort(), DECLINED_CAPTURE_TIMEOUT_MILLIS));
+    const call = new CertifiedCall(this.call.context, AbortSignal.any([this.call.signal, declineTimeout.signal]));
+    await this.#submitCapture(item, await call.createSubmission(payment, { onDecline }), Infinity).finally(() => clearTimeout(declineTimer));
+  }
+
+  /** Sets the epoch of a pending record, from which on that capture cannot apply. */
+  async #awaitCaptureEnd(item: Item): Promise<void> {
+    const record = item.record!;
+    if (record.status !== "pending" || record.epoch) return;
+    const timeoutMillis = item.isSignedInCall ? EXPLANATION_TIMEOUT_MILLIS : DEFAULT_TIMEOUT_MILLIS;
+    if (await this.#submitCapture(item, await this.call.createSubmission(record.payment), timeoutMillis)) return;
+    // The validators can have forgotten its outcome, but its register never does.
+    item.record = { ...record, epoch: record.payment.ranged!.lastEpoch };
+    if (!item.isForeign) item.forgottenCapture = record.payment;
+    this.call.signal.throwIfAborted();
+  }
+
+  /** Records a verified outcome, and reports whether there is one. */
+  async #submitCapture(item: Item, submission: Submission, timeoutMillis: number): Promise<boolean> {
+    const verdict = await submission.awaitVerdict(timeoutMillis);
+    const failure: Error | undefined = await submission.buildResult(verdict).then(() => undefined, (error) => error);
+    if (verdict.kind === "unknown") return (item.submissionDetail ??= failure!.message), false;
+    if (verdict.value === "invalid_signature") throw failure;
+    // A duplicate has moved no money: another voucher of the reserve has the same reference.
+    const record = { ...item.record!, status: verdict.value.status as JournalRecord["status"], epoch: verdict.value.epoch };
+    [item.record, item.submissionDetail] = [record, undefined];
+    await (record.status === "final" ? this.#recordFinalCapture(item, record, !item.isForeign) : this.journal.appendRecord(record));
+    return true;
+  }
+
+  /**
+   * Is explainRefusal without the evidence that only a loss needs. It is false after a failed read.
+   * It accepts a claim that the register is absent, because the ledger refuses a second capture of a voucher.
+   */
+  #allowsAnotherCapture({ voucher, tap, capture, record }: Item): Promise<boolean> {
+    return runCertifiedCall(this.call.context, { timeoutMillis: 2 * DEFAULT_TIMEOUT_MILLIS, signal: this.call.signal }, async (call) => {
+      const account = await call.readExistingAccount(capture.reserve, record?.epoch ?? 0);
+      // The register is read last, because the read of an absent one waits for a silent gateway.
+      if (classifyRefusal(voucher, tap.amount, await readRefusalEvidence(call, voucher, account)).status !== "unknown") return false;
+      const register = await call.readAccount(await computeRegisterAddress(capture.reserve, getRegisterIndex(voucher.number)), account.checkpoint!.number);
+      return isCapturable(voucher, register.nextSequence);
+    }).catch(() => false);
   }
 
   /**
@@ -302,19 +378,15 @@ class Depot {
   }
 
   /** Returns false if proven accounts allow another capture. */
-  async #explainRefusal(item: Item, record?: JournalRecord): Promise<boolean> {
-    const { voucher, tap, capture } = item;
-    const getSeconds = (millis = 0) => Math.floor(millis / 1000);
+  async #explainRefusal(item: Item): Promise<boolean> {
+    const { voucher, tap, capture, record } = item;
     const journaled = this.journal.getJournaledCapture(voucher);
     const registerCheckpoint = await runCertifiedCall(this.call.context, { timeoutMillis: EXPLANATION_TIMEOUT_MILLIS, signal: this.call.signal }, async (call) => {
       for (let minCheckpoint = record?.epoch ?? 0; ; ) {
-        const { balance, checkpoint, hasCurrentCheckpoint } = await call.readExistingAccount(capture.reserve, minCheckpoint);
+        const account = await call.readExistingAccount(capture.reserve, minCheckpoint);
+        const { checkpoint, hasCurrentCheckpoint } = account;
         const register = await call.readAccountOrAbsence(await computeRegisterAddress(capture.reserve, getRegisterIndex(voucher.number)), checkpoint!.number);
-        const [balanceCutoffSeconds, nowSeconds] = [getSeconds(checkpoint!.cutoffMillis), getSeconds(Date.now())];
-        const grace = Math.max(nowSeconds, balanceCutoffSeconds) >= voucher.expiresAt ? await readCaptureGrace(call, checkpoint!.number) : undefined;
-        const state = classifyRefusal(voucher, tap.amount, {
-          balance, balanceCutoffSeconds, register: register.nextSequence, registerCutoffSeconds: getSeconds(register.checkpoint?.cutoffMillis), nowSeconds, grace,
-        });
+        const state = classifyRefusal(voucher, tap.amount, await readRefusalEvidence(call, voucher, account, register));
         if (state.status === "lost" && journaled && !register.isVerified) { // An absent register is only a claim.
           throw new Error(`the journal has the final capture ${await computePaymentId(this.#networkId, journaled)} of its number, but no gateway proves its register; list other gateways, or check a statement after a restore of the network`);
         }
@@ -326,7 +398,7 @@ class Depot {
         minCheckpoint = checkpoint!.number + 1;
       }
     });
-    if (capture.status === "unattributed" && !this.journal.getFinalCapture(voucher)) await this.#recoverCapture(item, record, registerCheckpoint);
+    if (capture.status === "unattributed" && !this.journal.getFinalCapture(voucher)) await this.#recoverCapture(item, registerCheckpoint);
     return capture.status !== "unknown";
   }
 
@@ -335,9 +407,9 @@ class Depot {
     return new CheckpointReader(context.roots, context.ranking.gateways, DEFAULT_TIMEOUT_MILLIS, signal);
   }
 
-  /** Adds the voucher's final capture to the journal if a gateway proves one. record is the latest capture of this journal, and the register forbids any after checkpoint. */
-  async #recoverCapture(item: Item, record: JournalRecord | undefined, checkpoint: number): Promise<void> {
-    const { voucher, tap, capture } = item;
+  /** Adds the voucher's final capture to the journal if a gateway proves one. The register forbids any after checkpoint. */
+  async #recoverCapture(item: Item, checkpoint: number): Promise<void> {
+    const { voucher, tap, capture, forgottenCapture } = item;
     const sale = { payee: voucher.operator, amount: tap.amount, reference: voucher.reference, minAmount: 1n };
     const isSought = ({ payer, amount, expiresAt, ranged }: Payment) =>
       payer === capture.reserve && ranged?.kind === "capture" && ranged.nonce === voucher.number && expiresAt === voucher.expiresAt && amount <= voucher.amount;
@@ -348,7 +420,7 @@ class Depot {
     }).catch(() => undefined);
     const payment = found && (await signCapture(this.#networkId, this.key, voucher, found.payment.amount, found.payment.ranged!.lastEpoch));
     if (payment && (await computePaymentId(this.#networkId, payment)) === found.paymentId) {
-      const isOwn = record?.status === "pending" && (await computePaymentId(this.#networkId, record.payment)) === found.paymentId;
+      const isOwn = forgottenCapture !== undefined && (await computePaymentId(this.#networkId, forgottenCapture)) === found.paymentId;
       return this.#recordFinalCapture(item, { status: "final", payment, type: tap.type, tap_id: tap.tapId }, isOwn);
     }
     if (this.journal.getJournaledCapture(voucher)) return; // attributeNumbers compares the vouchers.

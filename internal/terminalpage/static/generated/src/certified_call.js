@@ -76,8 +76,8 @@ export class CertifiedCall {
     async computeLastEpoch(lifetimeSeconds) {
         return computeLastEpoch((await this.readLatestHeader()).checkpoint.number, lifetimeSeconds);
     }
-    async createSubmission(signed) {
-        return new Submission(this.context, signed, await computePaymentId(this.context.network.id, signed), signed, this.options);
+    async createSubmission(signed, hooks) {
+        return new Submission(this.context, signed, await computePaymentId(this.context.network.id, signed), signed, this.options, undefined, hooks);
     }
     async submitUntilPaid(signPayment) {
         for (;;) {

@@ -203,6 +203,8 @@ export class Submission {
         if (this.#declineCode)
             return;
         this.#declineCode = code;
+        if (!this.#hasEnded)
+            this.hooks.onDecline?.();
         this.#reportDecline(code);
     }
     #recordClock({ dateMillis }) {

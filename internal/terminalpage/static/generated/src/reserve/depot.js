@@ -1,5 +1,5 @@
 import { decodeHex } from "../bytes.js";
-import { RESERVE_PAYMENT_LIFETIME_SECONDS, runCertifiedCall } from "../certified_call.js";
+import { CertifiedCall, RESERVE_PAYMENT_LIFETIME_SECONDS, runCertifiedCall } from "../certified_call.js";
 import { CheckpointReader, isRecent } from "../checkpoint.js";
 import { computePaymentId } from "../payment.js";
 import { queryReceipt } from "../query.js";
@@ -14,9 +14,16 @@ import { computeRegisterAddress, getRegisterIndex, getVoucher, isCapturable, sig
 const MAX_CONCURRENT_CAPTURES = 128;
 export const CAPTURE_TIMEOUT_MILLIS = 600_000;
 const EXPLANATION_TIMEOUT_MILLIS = 60_000;
+const DECLINED_CAPTURE_TIMEOUT_MILLIS = 2000;
 const MAX_CLOCK_OFFSET_MILLIS = 3000;
 const MAX_CAPTURE_EPOCH_DISTANCE = 32;
 const hasExpired = ({ expiresAt }) => expiresAt <= Date.now() / 1000;
+async function readRefusalEvidence(call, voucher, { balance, checkpoint }, register) {
+    const getSeconds = (millis = 0) => Math.floor(millis / 1000);
+    const [balanceCutoffSeconds, nowSeconds] = [getSeconds(checkpoint.cutoffMillis), getSeconds(Date.now())];
+    const grace = Math.max(nowSeconds, balanceCutoffSeconds) >= voucher.expiresAt ? await readCaptureGrace(call, checkpoint.number) : undefined;
+    return { balance, balanceCutoffSeconds, register: register?.nextSequence ?? 0n, registerCutoffSeconds: getSeconds(register?.checkpoint?.cutoffMillis), nowSeconds, grace };
+}
 function parseFares(fares) {
     const [distinctFares, malformedCaptures] = [new Map(), []];
     for (const [index, fare] of fares.entries()) {
@@ -39,18 +46,22 @@ async function runInSlots(items, processItem) {
             await processItem(item);
     }));
 }
+async function runCapturePass(items, runStep) {
+    await runInSlots(items, (item) => runStep(item).catch((error) => void (item.capture.detail = [`${error?.message ?? error}`, item.submissionDetail].filter(Boolean).join("; "))));
+    return items.filter(({ capture }) => capture.status === "unknown" && capture.detail === undefined);
+}
 export async function captureFares(call, options, fares) {
     const depot = new Depot(call, options.key, new CaptureJournal(options.journal, await options.journal.readLines()));
     const { parsedFares, malformedCaptures } = parseFares(fares);
     const items = await depot.mergeFares(parsedFares, options.capturesOpenHolds === true);
-    const dueItems = items.filter(({ capture }) => capture.status === "unknown").sort((first, second) => Number(second.capture.amount - first.capture.amount));
+    let dueItems = items.filter(({ capture }) => capture.status === "unknown").sort((first, second) => Number(second.capture.amount - first.capture.amount));
     const expiredHolds = items.filter(({ voucher, capture }) => capture.status === "open" && hasExpired(voucher));
-    const resolveItems = async (selectedItems, resolveItem) => {
-        await runInSlots(selectedItems, (item) => resolveItem(item).catch((error) => void (item.capture.detail = `${error?.message ?? error}`)));
-        await depot.checkLateCaptures();
-    };
-    await resolveItems(dueItems, (item) => depot.captureVoucher(item));
-    await resolveItems(expiredHolds, (item) => depot.explainExpiredHold(item));
+    dueItems = await runCapturePass(dueItems, (item) => depot.sendFirstCapture(item));
+    dueItems = await runCapturePass(dueItems, (item) => depot.resumeCapture(item));
+    await depot.checkLateCaptures();
+    await runCapturePass(dueItems, (item) => depot.resolveCapture(item));
+    await runCapturePass(expiredHolds, (item) => depot.explainExpiredHold(item));
+    await depot.checkLateCaptures();
     await depot.attributeNumbers(items);
     depot.attributeOverdrafts(items);
     const underpaidItems = items.filter(({ tap, capture }) => capture.status === "captured_earlier" && capture.amount < tap.amount && tap.type !== "hold");
@@ -86,7 +97,7 @@ class Depot {
         const [items, groups] = [[], new Map()];
         const addItem = async (voucher, { tap, ...state }) => {
             const { owner, number, reference } = voucher;
-            items.push({ voucher, tap, capture: { reserve: await computeReserveAddress(voucher), owner, number, reference, amount: tap.amount, ...state } });
+            items.push({ voucher, tap, record: this.journal.getRecord(voucher), capture: { reserve: await computeReserveAddress(voucher), owner, number, reference, amount: tap.amount, ...state } });
         };
         for (const { voucher, tap } of fares) {
             const [detail, key] = [await this.#findInvalidField(voucher, tap), formatVoucherKey(voucher)];
@@ -103,38 +114,74 @@ class Depot {
         }
         return items;
     }
-    async captureVoucher(item) {
-        const { voucher, tap, capture } = item;
-        if (await this.#isNumberCaptured(item))
-            return void (capture.status = "unattributed");
-        let record = this.journal.getRecord(voucher);
-        if (record && (record.status === "final" || (await this.#isBeyondLedger(record))))
-            record = undefined;
-        for (let isResumed = record?.status === "pending";; isResumed = false) {
-            this.call.signal.throwIfAborted();
-            if (record && !isResumed && (await this.#explainRefusal(item, record)))
-                return;
-            if (!record || !isResumed) {
-                const lastEpoch = Math.max(await this.#getLastEpoch(), record?.status === "duplicate" ? record.payment.ranged.lastEpoch + 1 : 0);
-                record = { status: "pending", payment: await signCapture(this.#networkId, this.key, voucher, tap.amount, lastEpoch), type: tap.type, tap_id: tap.tapId };
-                await this.journal.appendRecord(record);
-            }
-            const isForeign = !isResumed && (await this.#isProvenFinal(record.payment));
-            const submission = await this.call.createSubmission(record.payment);
-            const verdict = await submission.awaitVerdict(isResumed ? DEFAULT_TIMEOUT_MILLIS : Infinity);
-            if (verdict.kind === "unknown" && isResumed) {
-                await submission.buildResult(verdict).catch(() => { });
-                record = { ...record, epoch: record.payment.ranged.lastEpoch };
-                continue;
-            }
-            if (verdict.kind === "unknown" || verdict.value === "invalid_signature")
-                return void (await submission.buildResult(verdict));
-            record = { ...record, status: verdict.value.status, epoch: verdict.value.epoch };
-            await submission.buildResult(verdict).catch(() => { });
-            if (record.status === "final")
-                return this.#recordFinalCapture(item, record, !isForeign);
-            await this.journal.appendRecord(record);
+    async sendFirstCapture(item) {
+        if (!item.record && !this.journal.getJournaledCapture(item.voucher) && !this.journal.getFinalCapture(item.voucher))
+            await this.#sendCapture(item);
+    }
+    async resumeCapture(item) {
+        if (!item.isSignedInCall) {
+            if (await this.#isNumberCaptured(item))
+                return void (item.capture.status = "unattributed");
+            if (!item.record || item.record.status === "final" || (await this.#isBeyondLedger(item.record)))
+                return this.#sendCapture(item);
         }
+        await this.#awaitCaptureEnd(item);
+        if (item.capture.status === "unknown" && (await this.#allowsAnotherCapture(item)))
+            await this.#sendCapture(item);
+    }
+    async resolveCapture(item) {
+        while (item.capture.status === "unknown") {
+            this.call.signal.throwIfAborted();
+            await this.#awaitCaptureEnd(item);
+            if (item.capture.status === "unknown" && !(await this.#explainRefusal(item)))
+                await this.#sendCapture(item);
+        }
+    }
+    async #sendCapture(item) {
+        const { voucher, tap, record: previous } = item;
+        this.call.signal.throwIfAborted();
+        const lastEpoch = Math.max(await this.#getLastEpoch(), previous?.status === "duplicate" ? previous.payment.ranged.lastEpoch + 1 : 0);
+        const payment = await signCapture(this.#networkId, this.key, voucher, tap.amount, lastEpoch);
+        await this.journal.appendRecord((item.record = { status: "pending", payment, type: tap.type, tap_id: tap.tapId }));
+        [item.isSignedInCall, item.isForeign] = [true, await this.#isProvenFinal(payment)];
+        let declineTimer;
+        const declineTimeout = new AbortController();
+        const onDecline = () => void (declineTimer = setTimeout(() => declineTimeout.abort(), DECLINED_CAPTURE_TIMEOUT_MILLIS));
+        const call = new CertifiedCall(this.call.context, AbortSignal.any([this.call.signal, declineTimeout.signal]));
+        await this.#submitCapture(item, await call.createSubmission(payment, { onDecline }), Infinity).finally(() => clearTimeout(declineTimer));
+    }
+    async #awaitCaptureEnd(item) {
+        const record = item.record;
+        if (record.status !== "pending" || record.epoch)
+            return;
+        const timeoutMillis = item.isSignedInCall ? EXPLANATION_TIMEOUT_MILLIS : DEFAULT_TIMEOUT_MILLIS;
+        if (await this.#submitCapture(item, await this.call.createSubmission(record.payment), timeoutMillis))
+            return;
+        item.record = { ...record, epoch: record.payment.ranged.lastEpoch };
+        if (!item.isForeign)
+            item.forgottenCapture = record.payment;
+        this.call.signal.throwIfAborted();
+    }
+    async #submitCapture(item, submission, timeoutMillis) {
+        const verdict = await submission.awaitVerdict(timeoutMillis);
+        const failure = await submission.buildResult(verdict).then(() => undefined, (error) => error);
+        if (verdict.kind === "unknown")
+            return (item.submissionDetail ??= failure.message), false;
+        if (verdict.value === "invalid_signature")
+            throw failure;
+        const record = { ...item.record, status: verdict.value.status, epoch: verdict.value.epoch };
+        [item.record, item.submissionDetail] = [record, undefined];
+        await (record.status === "final" ? this.#recordFinalCapture(item, record, !item.isForeign) : this.journal.appendRecord(record));
+        return true;
+    }
+    #allowsAnotherCapture({ voucher, tap, capture, record }) {
+        return runCertifiedCall(this.call.context, { timeoutMillis: 2 * DEFAULT_TIMEOUT_MILLIS, signal: this.call.signal }, async (call) => {
+            const account = await call.readExistingAccount(capture.reserve, record?.epoch ?? 0);
+            if (classifyRefusal(voucher, tap.amount, await readRefusalEvidence(call, voucher, account)).status !== "unknown")
+                return false;
+            const register = await call.readAccount(await computeRegisterAddress(capture.reserve, getRegisterIndex(voucher.number)), account.checkpoint.number);
+            return isCapturable(voucher, register.nextSequence);
+        }).catch(() => false);
     }
     async #isNumberCaptured({ voucher, capture }) {
         if (this.journal.getFinalCapture(voucher))
@@ -246,19 +293,15 @@ class Depot {
         if (!(await this.#explainRefusal(item)) || item.capture.loss === "unfunded")
             item.capture = open;
     }
-    async #explainRefusal(item, record) {
-        const { voucher, tap, capture } = item;
-        const getSeconds = (millis = 0) => Math.floor(millis / 1000);
+    async #explainRefusal(item) {
+        const { voucher, tap, capture, record } = item;
         const journaled = this.journal.getJournaledCapture(voucher);
         const registerCheckpoint = await runCertifiedCall(this.call.context, { timeoutMillis: EXPLANATION_TIMEOUT_MILLIS, signal: this.call.signal }, async (call) => {
             for (let minCheckpoint = record?.epoch ?? 0;;) {
-                const { balance, checkpoint, hasCurrentCheckpoint } = await call.readExistingAccount(capture.reserve, minCheckpoint);
+                const account = await call.readExistingAccount(capture.reserve, minCheckpoint);
+                const { checkpoint, hasCurrentCheckpoint } = account;
                 const register = await call.readAccountOrAbsence(await computeRegisterAddress(capture.reserve, getRegisterIndex(voucher.number)), checkpoint.number);
-                const [balanceCutoffSeconds, nowSeconds] = [getSeconds(checkpoint.cutoffMillis), getSeconds(Date.now())];
-                const grace = Math.max(nowSeconds, balanceCutoffSeconds) >= voucher.expiresAt ? await readCaptureGrace(call, checkpoint.number) : undefined;
-                const state = classifyRefusal(voucher, tap.amount, {
-                    balance, balanceCutoffSeconds, register: register.nextSequence, registerCutoffSeconds: getSeconds(register.checkpoint?.cutoffMillis), nowSeconds, grace,
-                });
+                const state = classifyRefusal(voucher, tap.amount, await readRefusalEvidence(call, voucher, account, register));
                 if (state.status === "lost" && journaled && !register.isVerified) {
                     throw new Error(`the journal has the final capture ${await computePaymentId(this.#networkId, journaled)} of its number, but no gateway proves its register; list other gateways, or check a statement after a restore of the network`);
                 }
@@ -270,15 +313,15 @@ class Depot {
             }
         });
         if (capture.status === "unattributed" && !this.journal.getFinalCapture(voucher))
-            await this.#recoverCapture(item, record, registerCheckpoint);
+            await this.#recoverCapture(item, registerCheckpoint);
         return capture.status !== "unknown";
     }
     #createReader() {
         const { context, signal } = this.call;
         return new CheckpointReader(context.roots, context.ranking.gateways, DEFAULT_TIMEOUT_MILLIS, signal);
     }
-    async #recoverCapture(item, record, checkpoint) {
-        const { voucher, tap, capture } = item;
+    async #recoverCapture(item, checkpoint) {
+        const { voucher, tap, capture, forgottenCapture } = item;
         const sale = { payee: voucher.operator, amount: tap.amount, reference: voucher.reference, minAmount: 1n };
         const isSought = ({ payer, amount, expiresAt, ranged }) => payer === capture.reserve && ranged?.kind === "capture" && ranged.nonce === voucher.number && expiresAt === voucher.expiresAt && amount <= voucher.amount;
         const found = await this.#createReader().queryGateways(async (gateway, querySignal) => {
@@ -289,7 +332,7 @@ class Depot {
         }).catch(() => undefined);
         const payment = found && (await signCapture(this.#networkId, this.key, voucher, found.payment.amount, found.payment.ranged.lastEpoch));
         if (payment && (await computePaymentId(this.#networkId, payment)) === found.paymentId) {
-            const isOwn = record?.status === "pending" && (await computePaymentId(this.#networkId, record.payment)) === found.paymentId;
+            const isOwn = forgottenCapture !== undefined && (await computePaymentId(this.#networkId, forgottenCapture)) === found.paymentId;
             return this.#recordFinalCapture(item, { status: "final", payment, type: tap.type, tap_id: tap.tapId }, isOwn);
         }
         if (this.journal.getJournaledCapture(voucher))
