@@ -32,6 +32,8 @@ var (
 	// convertedPattern matches text that a spreadsheet can take for a formula, a number, or an English date or time of day.
 	convertedPattern = regexp.MustCompile(`(?i)^[-+=]|^[($.][\d.,) -]*$|^[\d., ]+%$|^(\d[\d.,/: -]*` + dateWords + `[\d.,/: -]*|` + dateWords + `[.,/ -]*\d[\d.,/: -]*)( ?[ap]m)?$`)
 	uuidPattern      = regexp.MustCompile(`^\w{8}(-\w{4}){3}-\w{12}$`)
+	// payeePattern also matches a mistyped address, whose row a quote can hide as well.
+	payeePattern = regexp.MustCompile(`\w{32}`)
 	// textPattern admits only text that every encoding keeps.
 	textPattern = regexp.MustCompile(`^[ -~]{1,200}$`)
 )
@@ -85,6 +87,9 @@ func ReadPayments(input io.Reader) (*PaymentList, error) {
 		if request.Payee, request.Amount, err = table.ReadEntry(); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
+			return nil, err
+		}
+		if err := reader.CheckQuotes(payeePattern); err != nil {
 			return nil, err
 		}
 		request.Reference, err = parseReference(reader)

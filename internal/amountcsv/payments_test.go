@@ -80,3 +80,20 @@ func TestQuotedLiteralIsRejectedOrRecognizedAfterASave(t *testing.T) {
 		}
 	}
 }
+
+// KB2420
+func TestDittoMarksHideNoRowOfAList(t *testing.T) {
+	for _, content := range []string{
+		"payee,amount,reference\n@,1,salary\n@,2,\"\n@,3,\"\n",
+		"payee;amount;reference\r\n@;1;salary\r\n@;2;\"\r\n@;3;\"",
+		"reference,payee,amount\nsalary,@,1\n\",@,2\n\",@,3\n",
+		"amount\treference\tpayee\n1\tsalary\t@\n2\t\"\t@\n3\t\"\t@\n",
+		"payee,amount,reference,note\n@,1,a,salary\n@, 2,b,\"\n @,3,c,\"\n",
+	} {
+		_, err := readPayments(content)
+		require.ErrorContains(t, err, "line 3: a quoted value continues on the next line", content)
+	}
+	list, err := readPayments("payee,amount,reference,note\n@,1,\"a\n\",\"first line\nsecond line, of two\"\n")
+	require.NoError(t, err)
+	require.Equal(t, computeReference("a"), list.Payments[0].Request.Reference)
+}
