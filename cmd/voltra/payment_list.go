@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -30,7 +29,7 @@ const (
 const paymentListHelp = "With --csv, it checks a file with the columns payee, amount and reference, and then pays its rows concurrently.\n" +
 	"A reference is 32 hex digits, a UUID, an integer or ASCII text. Repeating the command pays only the unpaid rows,\n" +
 	"so a later list needs new references. Unless those are UUIDs or hex, it needs --confirm-new-list if it repeats a payee and an amount.\n" +
-	"--timeout applies to each row, and the exit code is the highest of the rows.\n\n"
+	"A row is unknown once no row has had an outcome for --timeout. The exit code is the highest of the rows.\n\n"
 
 // paymentListFlags are the flags of 'payment send --csv'.
 type paymentListFlags struct{ path, expectedTotal, confirmedDigest string }
@@ -87,45 +86,84 @@ func (f *paymentListFlags) sendPayments(command *cobra.Command, arguments []stri
 		return err
 	}
 	return payer.runWallet(command, func(_ clientSession, wallet *client.Wallet) error {
-		start, reports := time.Now(), make([]rowReport, len(list.Payments))
+		start := time.Now()
 		if err := checkRepeatedRows(wallet, list, f.confirmedDigest); err != nil {
 			return printOutcome(command, nil, client.Result{}, err, start)
 		}
-		var nextIndex atomic.Int64
-		var hasFailed atomic.Bool // Further rows would only wait for the same timeout, or fail in the same way.
-		var group sync.WaitGroup
-		for range min(listConcurrency, len(reports)) {
-			group.Go(func() {
-				for index := nextIndex.Add(1) - 1; index < int64(len(reports)); index = nextIndex.Add(1) - 1 {
-					row, report := list.Payments[index], &reports[index]
-					if report.Line, report.Reference, report.Status = row.Line, row.Request.Reference, "not_sent"; hasFailed.Load() {
-						continue
-					}
-					report.sendRow(command.Context(), wallet, row.Request, payer.lifetime)
-					if _, isRefused := errors.AsType[*client.RefusedError](report.err); report.err != nil && !isRefused {
-						hasFailed.Store(true)
-					}
-				}
-			})
-		}
-		group.Wait()
-		return printRows(command, list, reports, start)
+		sender := rowSender{sendRequest: func(request payment.Request) (client.Result, error) {
+			request.ExpiresAt, _ = computeExpiry(payer.lifetime) // The lifetime is checked above.
+			_, result, err := wallet.Send(command.Context(), request)
+			return result, err
+		}}
+		return printRows(command, list, sender.sendRows(list.Payments), start)
 	})
 }
 
-func (r *rowReport) sendRow(ctx context.Context, wallet *client.Wallet, request payment.Request, lifetime time.Duration) {
-	start := time.Now()
-	request.ExpiresAt, _ = computeExpiry(lifetime) // The caller has checked lifetime.
-	_, result, err := wallet.Send(ctx, request)
-	if report, hasOutcome := newOutcomeReport(nil, result, err, start); hasOutcome {
-		r.outcomeReport = report
+// rowSender pays the rows of a list concurrently.
+type rowSender struct {
+	// sendRequest pays a request at most once, however often it is called.
+	sendRequest  func(payment.Request) (client.Result, error)
+	outcomeCount atomic.Int64
+	hasFailed    atomic.Bool // Further rows would only wait for the same timeout, or fail in the same way.
+}
+
+func (s *rowSender) sendRows(rows []amountcsv.ListedPayment) []rowReport {
+	reports := make([]rowReport, len(rows))
+	var nextIndex atomic.Int64
+	var group sync.WaitGroup
+	for range min(listConcurrency, len(rows)) {
+		group.Go(func() {
+			for index := nextIndex.Add(1) - 1; index < int64(len(rows)); index = nextIndex.Add(1) - 1 {
+				row, report := rows[index], &reports[index]
+				if report.Line, report.Reference, report.Status = row.Line, row.Request.Reference, "not_sent"; !s.hasFailed.Load() {
+					s.sendRow(report, row.Request)
+				}
+			}
+		})
+	}
+	group.Wait()
+	return reports
+}
+
+// sendRow repeats a row without an outcome while other rows get theirs. A payer's payments become final in sequence,
+// and each refusal takes several ticks, so a row can wait behind them for longer than any timeout.
+func (s *rowSender) sendRow(report *rowReport, request payment.Request) {
+	start, earlierOutcomeCount := time.Now(), s.outcomeCount.Load()
+	result, err := s.sendRequest(request)
+	for isOutcomeUnknown(err) && s.outcomeCount.Load() > earlierOutcomeCount {
+		earlierOutcomeCount = s.outcomeCount.Load()
+		repeatedResult, repeatedErr := s.sendRequest(request)
+		if !hasOutcome(repeatedErr) && !isOutcomeUnknown(repeatedErr) {
+			break // A payment is signed, so its outcome stays unknown.
+		}
+		if result, err = repeatedResult, repeatedErr; result.Status == payment.StatusFinal && result.PaidAt.UnixMilli() >= start.UnixMilli() {
+			result.IsRepeat, result.IsRepeatVerified, result.PaidAt = false, false, time.Time{} // This command has paid the row.
+		}
+	}
+	if hasOutcome(err) {
+		s.outcomeCount.Add(1)
+	} else {
+		s.hasFailed.Store(true)
+	}
+	if outcome, isAboutOutcome := newOutcomeReport(nil, result, err, start); isAboutOutcome {
+		report.outcomeReport = outcome
 	}
 	if declined, isDeclined := errors.AsType[*client.DeclinedError](err); isDeclined && declined.Code == client.CodeConfirmationRequired {
 		err = fmt.Errorf("%w; if no other wallet file is paying or has paid any row of this list, under any reference, repeat the command with --confirm-unpaid", err)
 	}
-	if r.err = addExitCode(err); err != nil {
-		r.Error = r.err.Error()
+	if report.err = addExitCode(err); err != nil {
+		report.Error = report.err.Error()
 	}
+}
+
+func hasOutcome(err error) bool {
+	_, isRefused := errors.AsType[*client.RefusedError](err)
+	return err == nil || isRefused
+}
+
+func isOutcomeUnknown(err error) bool {
+	_, isUnknown := errors.AsType[*client.OutcomeUnknownError](err)
+	return isUnknown
 }
 
 // printRows returns the error with the highest exit code.

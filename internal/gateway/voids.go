@@ -33,6 +33,8 @@ type trackedVoid struct {
 	forwardCount int
 	// gapLength is the number of earlier coins without an entry at the latest forward behind a gap.
 	gapLength uint64
+	// wasBehindGap means that an earlier coin had no entry when the void was last followed.
+	wasBehindGap bool
 }
 
 // checkVoid returns why a void of candidate cannot get an entry. An expired payment needs none for its outcome.
@@ -86,16 +88,19 @@ func (g *Gateway) admitVoid(now time.Time, tracked *trackedPayment, isFirstAttem
 
 // followVoid forwards the void to one lane after another, while it has no entry or that entry stalls.
 func (g *Gateway) followVoid(now time.Time, void *trackedVoid) {
-	if now.Sub(void.forwardedAt) < voidForwardInterval || g.checkEntry(&void.entry) != nil {
+	// The payer's later payments wait for the void, so it does not wait for the interval once its gap has closed.
+	isUnblocked := void.wasBehindGap && void.entry.Sequence <= g.chains.GetChain(&void.entry).NextSequence
+	if !isUnblocked && now.Sub(void.forwardedAt) < voidForwardInterval || g.checkEntry(&void.entry) != nil {
 		return
 	}
-	if void.forwardedAt = now; !g.config.Tracker.IsDepositAllowed(&void.entry) { // The payer has no account.
+	if void.forwardedAt, void.wasBehindGap = now, false; !g.config.Tracker.IsDepositAllowed(&void.entry) { // The payer has no account.
 		return
 	}
 	if void.Authority == payment.AuthorityUnpayable && !g.config.Tracker.IsUnpayable(lane.NewVoidTarget(void.Void)) {
 		return // Its target is funded and expired, and the request waits for that refusal.
 	}
 	if chain := g.chains.ChooseCoin(&void.entry); void.entry.Sequence > chain.NextSequence {
+		void.wasBehindGap = true
 		g.followVoidGap(now, void)
 		return
 	}

@@ -81,3 +81,17 @@ func TestVoidOfAnExpiredPaymentWaitsForTheRefusal(t *testing.T) {
 	f.runFor(validatortest.TickInterval)
 	require.Equal(t, payment.ReasonExpired, f.takeOnlyReply().Outcome.Reason)
 }
+
+// KB2421
+func TestVoidIsForwardedAsSoonAsItsGapCloses(t *testing.T) {
+	f := newFixture(t)
+	f.submitCancellation(f.CreatePayment(1, validatortest.SetSequence(1)))
+	f.takeForwardCounts()
+	f.DecidePayment(0, f.CreatePayment(1))
+	f.runFor(validatortest.TickInterval)
+	_, voidCount := f.takeForwardCounts()
+	require.Equal(t, 1, voidCount)
+	f.runFor(voidForwardInterval - validatortest.TickInterval)
+	_, voidCount = f.takeForwardCounts()
+	require.Zero(t, voidCount)
+}
