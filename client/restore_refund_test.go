@@ -3,14 +3,18 @@ package client
 import (
 	"bytes"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/payment"
 )
 
@@ -95,19 +99,30 @@ func TestUnknownRefundOfALostSaleIsNotSignedAgain(t *testing.T) {
 	})
 }
 
+// openWalletBeforeFault returns a wallet whose client has refunded another sale before the gateways change to these handlers.
+func (f *fakeNetwork) openWalletBeforeFault(t *testing.T, handlers ...http.HandlerFunc) *Wallet {
+	wallet := f.openWallet(t, getWalletPath(t), slices.Repeat([]http.HandlerFunc{f.serveHonestly}, len(handlers))...)
+	requireRefund(t, wallet, f.newRefund(1, "earlier", 1), false)
+	time.Sleep(time.Minute) // Its requests end.
+	synctest.Wait()
+	maps.Copy(wallet.config.Client.config.HTTPClient.Transport.(handlerTransport), f.newClient(t, handlers...).config.HTTPClient.Transport.(handlerTransport))
+	return wallet
+}
+
 func TestOneFaultyGatewayDeclinesNoRefundOfAnOldSale(t *testing.T) {
 	for _, isSilent := range []bool{false, true} {
 		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 			faulty := routeRequests("/v1/outcomes", newFakeNetworkOf(f.members).serveHonestly, f.serveHonestly)
+			wallet := f.openWallet(t, getWalletPath(t), faulty, f.serveHonestly, f.serveHonestly)
 			if isSilent {
-				faulty = serveNothing
+				wallet = f.openWalletBeforeFault(t, serveNothing, f.serveHonestly, f.serveHonestly)
 			}
-			requireRefund(t, f.openWallet(t, getWalletPath(t), faulty, f.serveHonestly, f.serveHonestly), f.newRefund(350, "a", 100), false)
+			requireRefund(t, wallet, f.newRefund(350, "a", 100), false)
 		})
 	}
 }
 
-// The ledger lacks the sale, and no gateway has its outcome or its checkpoint any more.
+// The ledger lacks the sale, and no gateway is an archive or has its outcome or its checkpoint any more.
 func TestLostSaleBeyondTheRetentionIsNotRefunded(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB2142", "the lost sale is refunded") {
 		return
@@ -141,7 +156,7 @@ func TestSlowArchiveRefutesTheReceiptOfALostSale(t *testing.T) {
 
 // measureOldRefunds returns the duration of two refunds of a forgotten sale, the second without its receipt.
 func (f *fakeNetwork) measureOldRefunds(t *testing.T, thirdGateway http.HandlerFunc) time.Duration {
-	wallet, startTime := f.openWallet(t, getWalletPath(t), f.serveHonestly, f.serveHonestly, thirdGateway), time.Now()
+	wallet, startTime := f.openWalletBeforeFault(t, f.serveHonestly, f.serveHonestly, thirdGateway), time.Now()
 	requireRefund(t, wallet, f.newRefund(350, "a", 100), false)
 	further := f.newRefund(350, "b", 100)
 	further.Receipt = nil
@@ -172,5 +187,49 @@ func TestSilentGatewayDelaysNoRefundOfAnOldSale(t *testing.T) {
 	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		require.Less(t, f.measureOldRefunds(t, serveNothing), 2*time.Second, "the refunds have waited for the silent gateway")
+	})
+}
+
+// KB2142. The third gateway can be an archive whose chain lacks the sale.
+func TestOldSaleIsNotRefundedWhileAPossibleArchiveProvesNothing(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		serveArchiveStatus := func(status int, body any) http.HandlerFunc {
+			return routeRequests("/v1/archive", func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, status, body) }, f.serveHonestly)
+		}
+		wallet, further := f.openWallet(t, getWalletPath(t), f.serveHonestly), f.newRefund(350, "b", 100)
+		requireRefund(t, wallet, f.newRefund(350, "a", 100), false)
+		for name, archive := range map[string]http.HandlerFunc{
+			"stopped": nil, "behind a proxy": serveBadGateway, "silent": serveNothing,
+			"loading":  serveArchiveStatus(http.StatusServiceUnavailable, payment.Problem{Code: "archive_unavailable"}),
+			"with gap": serveArchiveStatus(http.StatusOK, statement.Coverage{}),
+		} {
+			wallet = f.reopenWallet(t, wallet, f.serveHonestly, f.serveHonestly, archive)
+			for _, further.Receipt = range []*payment.Receipt{f.newRefund(350, "b", 100).Receipt, nil} {
+				_, _, err := wallet.Refund(t.Context(), further)
+				require.ErrorContains(t, err, CodeSaleUnverified, name)
+				require.ErrorContains(t, err, "remove it from the list: gateway "+wallet.config.Client.config.Gateways[2], name)
+			}
+		}
+		f.requireDebit(t, 100)
+		requireRefund(t, f.reopenWallet(t, wallet, f.serveHonestly, f.serveHonestly), further, false)
+	})
+}
+
+// KB2142.
+func TestProvenCheckpointOfAReceiptAllowsARefundBesideAStoppedGateway(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		refund := f.newRefund(350, "a", 100)
+		archive := routeRequests("/v1/checkpoints/", func(writer http.ResponseWriter, _ *http.Request) {
+			writeJSON(writer, http.StatusOK, payment.CheckpointProof{Header: refund.Receipt.Header, Certificate: refund.Receipt.Certificate})
+		}, f.serveHonestly)
+		requireRefund(t, f.openWallet(t, getWalletPath(t), f.serveHonestly, nil, archive), refund, false)
+	})
+}
+
+// KB2382. A validator can hold the header of a checkpoint for longer than its outcomes.
+func TestSlowGatewayWithoutAnArchiveRefutesALostSale(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		slow := routeRequests("/v1/checkpoints/", delayRequests(1200*time.Millisecond, newFakeNetworkOf(f.members).serveHonestly), f.serveHonestly)
+		requireRefundError(t, f.openWalletBeforeFault(t, f.serveHonestly, f.serveHonestly, slow), f.newRefund(350, "a", 100), "has replaced checkpoint")
 	})
 }
