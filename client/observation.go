@@ -88,9 +88,6 @@ func (s *submission) recordClaim(now time.Time, gateway int, result *reply) {
 	if s.endTime.IsZero() && (isDenied || s.endsAt&claimUnreachable != 0 && s.countClaims(claimForgotten) >= confirmingCount) {
 		s.endTime = now.Add(archiveTimeout)
 		time.AfterFunc(archiveTimeout, s.wakeCaller)
-		if s.onArchiveWait != nil {
-			s.onArchiveWait()
-		}
 	}
 }
 

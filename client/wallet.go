@@ -85,7 +85,6 @@ type Wallet struct {
 	machine                      *walletstate.Machine
 	lastCallID                   walletstate.CallID
 	taskEnded                    chan struct{} // closed at the end of the next task; nil while no call waits
-	refutationsEnded             chan struct{} // closed when those of all account reads so far have ended; nil before the first
 	writeCount, rewriteThreshold int
 	refunds                      *walletlog.Refunds          // nil until the first refund
 	refundLocks                  map[refundKey]chan struct{} // Each is closed at the end of its call.

@@ -6,7 +6,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"voltra.dev/voltra/internal/walletstate"
 	"voltra.dev/voltra/payment"
@@ -23,7 +22,6 @@ func (w *Wallet) compareSale(ctx context.Context, request payment.Request) (wall
 	}); err != nil {
 		return record, err
 	}
-	w.awaitRefutations(ctx)
 	w.mutex.Lock()
 	isDue := w.machine.MayHaveRespentCoins() && w.lifetime.Err() == nil
 	if isDue {
@@ -31,54 +29,11 @@ func (w *Wallet) compareSale(ctx context.Context, request payment.Request) (wall
 		defer w.running.Done()
 	}
 	w.mutex.Unlock()
-	if isDue && w.refuteSale(ctx, record, nil) {
-		w.endTask(walletstate.SaleRefuted{Record: record})
+	if isDue {
+		w.endTask(w.refuteSale(ctx, record)...)
 	}
 	record, _, err = w.lockAndFindSale(request)
 	return record, err
-}
-
-// runAccountRead reports the account together with any refusal of the newest sale. Once that outcome is confirmed as forgotten,
-// the other gateways get twice the elapsed time, and at least queryHedgeDelay. Only compareSale waits for a later refusal.
-func (w *Wallet) runAccountRead(ctx context.Context) {
-	record, startTime, ended := w.findNewestSale(), time.Now(), make(chan struct{})
-	w.mutex.Lock()
-	earlierEnded := w.refutationsEnded
-	w.refutationsEnded = ended
-	w.mutex.Unlock()
-	defer close(ended)
-	refusals := make(chan bool, 1)
-	waitContext, endWait := context.WithCancel(context.Background())
-	go func() {
-		defer endWait()
-		refusals <- w.refuteSale(ctx, record, func() { time.AfterFunc(max(queryHedgeDelay, 2*time.Since(startTime)), endWait) })
-	}()
-	events := []walletstate.Event{w.readAccount(ctx)}
-	<-waitContext.Done()
-	isLate := len(refusals) == 0
-	if isLate {
-		w.endTask(events...)
-		events = nil
-	}
-	if <-refusals {
-		events = append(events, walletstate.SaleRefuted{Record: record, IsLate: isLate})
-	}
-	w.endTask(events...)
-	if earlierEnded != nil {
-		<-earlierEnded
-	}
-}
-
-func (w *Wallet) awaitRefutations(ctx context.Context) {
-	w.mutex.Lock()
-	ended := w.refutationsEnded
-	w.mutex.Unlock()
-	if ended != nil {
-		select {
-		case <-ended:
-		case <-ctx.Done():
-		}
-	}
 }
 
 // findNewestSale returns the zero Record if the wallet holds no paid one in memory.
@@ -93,15 +48,15 @@ func (w *Wallet) findNewestSale() (newest walletstate.Record) {
 	return newest
 }
 
-// refuteSale asks for the outcome of a paid record, and reports whether that is a verified refusal. onArchiveWait can be nil.
-func (w *Wallet) refuteSale(ctx context.Context, record walletstate.Record, onArchiveWait func()) bool {
+// refuteSale asks for the outcome of a paid record, and returns a walletstate.SaleRefuted after a verified refusal.
+func (w *Wallet) refuteSale(ctx context.Context, record walletstate.Record) []walletstate.Event {
 	if !record.IsVerified || w.config.Client.config.TrustGateways {
-		return false
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, walletstate.QueryTimeout)
 	defer cancel()
-	observation := w.config.Client.newObservation(&record.Signed.Payment, subjectPayment)
-	observation.endsAt, observation.onArchiveWait = claimPending|claimForgotten|claimUnreachable, onArchiveWait
-	result, _ := observation.runUntilOutcome(ctx, ExpectAnySale())
-	return result.Status == payment.StatusRefused
+	if result, _ := w.sendTask(ctx, &walletstate.Task{Kind: walletstate.TaskObserve, Signed: record.Signed}); result.Status != payment.StatusRefused {
+		return nil
+	}
+	return []walletstate.Event{walletstate.SaleRefuted{Record: record}}
 }

@@ -17,7 +17,10 @@ func (w *Wallet) runBackgroundTask(task *walletstate.Task) {
 	defer cancel()
 	switch task.Kind {
 	case walletstate.TaskReadAccount:
-		w.runAccountRead(ctx)
+		refutations := make(chan []walletstate.Event)
+		go func() { refutations <- w.refuteSale(ctx, w.findNewestSale()) }()
+		read := w.readAccount(ctx)
+		w.endTask(append([]walletstate.Event{read}, <-refutations...)...)
 	case walletstate.TaskProveAccount:
 		w.endTask(w.proveAccount(ctx, task))
 	case walletstate.TaskSearchAmount:

@@ -76,11 +76,7 @@ type PaymentTaskEnded struct {
 }
 
 // SaleRefuted is the verified refusal of a payment whose Record is verified as paid.
-type SaleRefuted struct {
-	Record Record
-	// IsLate means that calls have advanced since the latest account read, which can thus be lower although no coin is lost.
-	IsLate bool
-}
+type SaleRefuted struct{ Record Record }
 
 // GapClaimed is a gateway's claim that the payment of a running task waits for an earlier coin.
 type GapClaimed struct{ Task TaskID }

@@ -77,7 +77,7 @@ func (e SaleRefuted) applyTo(m *Machine) {
 		m.setRecord(m.addEntry(&e.Record), e.Record)
 	}
 	if sale := m.sales[e.Record.GetSaleKey()]; sale.Record == e.Record {
-		if e.IsLate || !m.hasLowerRead() { // Otherwise dropLostSpends counts them.
+		if !m.hasLowerRead() { // Otherwise dropLostSpends counts them.
 			m.counters.SkippedAtMillis = undatedMillis
 		}
 		m.markLostSale(sale)

@@ -82,7 +82,7 @@ func (m *model) runRefutedSale() {
 	m.runUntilIdle(m.devices[1])
 	m.now = m.now.Add(6 * time.Second)
 	record, _ := device.machine.FindSale(GetSaleKey(request))
-	m.applyEvent(device, SaleRefuted{Record: record})
+	m.applyEvent(device, SaleRefuted{record})
 	require.Equal(m.t, StateFinal, m.repeatRequest(device, request).Record.State)
 	require.Equal(m.t, 1, m.countPayments(request))
 }

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { json } from "node:stream/consumers";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import * as voltra from "../dist/index.js";
 import { ZERO_REFERENCE, computeSpendId } from "../dist/payment.js";
 import { attestOutcome, network, payer, proveAccounts, sale, startGateways } from "./fixture.js";
@@ -66,9 +67,8 @@ test("KB2022, KB1833: a wallet notices that another has spent the coins that a r
   for (const byte of ["03", "01"]) await assert.rejects(sendFromNewWallet(byte), { code: "confirmation_required" });
 });
 
-test("KB2380: a purchase does not wait for an archive, and a repeat does", async (context) => {
-  let [nextSequence, isForgotten, releaseArchive] = [0, false];
-  const archiveRelease = new Promise((resolve) => (releaseArchive = resolve));
+test("KB1833: a purchase and a repeat wait for the refusal from a slow archive", async (context) => {
+  let [nextSequence, isForgotten] = [0, false];
   const createHandler = (isArchive) => async (url, request) => {
     if (url.pathname.endsWith("/proof")) return proveAccounts([[payer.address, 1000n, BigInt(nextSequence)]])(url);
     if (request.method === "GET") return { network_id: network.id, balance: "1000", next_sequence: `${nextSequence}` };
@@ -78,22 +78,15 @@ test("KB2380: a purchase does not wait for an archive, and a repeat does", async
     nextSequence = Math.max(nextSequence, Number(signed.sequence) + 1);
     const isLost = isForgotten && Number(signed.sequence) === 0;
     if (isLost && !isArchive) return [202, { payment_id: id, status: "pending", forgotten: true }];
-    if (isLost) await archiveRelease;
+    if (isLost) await sleep(500);
     return attestOutcome(id, isLost ? "refused" : "final", [...Array(10).keys()]);
   };
   const [client, storage] = [new voltra.Client({ network, gateways: await startGateways(context, [false, false, true].map(createHandler)) }), createStorage()];
   let wallet = await client.openWallet({ key: payer, storage });
-  context.after(() => (releaseArchive(), wallet.close()));
+  context.after(() => wallet.close());
   const sendPayment = (byte) => wallet.sendPayment({ ...sale, reference: byte.repeat(16) }, { timeoutMillis: 60_000 });
   await sendPayment("01");
   await wallet.close();
   [wallet, isForgotten] = [await client.openWallet({ key: payer, storage }), true];
-  // The test ends the refutation, so that no assertion depends on its timeout.
-  const { requests } = wallet.host;
-  const proveRefusal = requests.proveRefusal.bind(requests);
-  requests.proveRefusal = async (...parameters) => (await proveRefusal(...parameters), await archiveRelease, true);
-  await sendPayment("02");
-  const repeat = sendPayment("01");
-  setTimeout(releaseArchive, 50);
-  await assert.rejects(repeat, { code: "confirmation_required" });
+  for (const byte of ["02", "01"]) await assert.rejects(sendPayment(byte), { code: "confirmation_required" });
 });

@@ -7,10 +7,10 @@ import { startAccountRead, startProof } from "./tasks.js";
 const hasLowerRead = ({ account: { latestRead }, counters }: WalletState) => latestRead.hasClaim && latestRead.nextSequence < counters.spentCount;
 
 /** Also counts a coin as skipped: the account can have the expected sequence number, because another wallet has spent the lost coins. */
-export function applyRefutation(m: WalletState, record: PaymentRecord, isLate = false): void {
+export function applyRefutation(m: WalletState, record: PaymentRecord): void {
   const sale = m.sales.get(getRecordKey(record));
   if (sale?.record.paymentId !== record.paymentId || !isVerifiedPaid(sale.record)) return;
-  if (isLate || !hasLowerRead(m)) m.counters.skippedAtMillis = UNDATED_MILLIS; // Otherwise the proof of that account counts them.
+  if (!hasLowerRead(m)) m.counters.skippedAtMillis = UNDATED_MILLIS; // Otherwise the proof of that account counts them.
   m.storeRecord(sale, { state: "lost", isVerified: false });
 }
 

@@ -77,8 +77,8 @@ export type WalletEvent =
   | ({ type: "amountSearchEnded"; task: number } & AmountSearch)
   /** A gateway claims that the payment of a running task waits for an earlier coin. */
   | { type: "gapClaimed"; task: number }
-  /** The verified refusal of a payment whose record is verified as paid. isLate means that calls have advanced since the latest account read. */
-  | { type: "saleRefuted"; record: PaymentRecord; isLate?: boolean }
+  /** The verified refusal of a payment whose record is verified as paid. */
+  | { type: "saleRefuted"; record: PaymentRecord }
   | { type: "writeFailed" };
 
 export type PaymentTaskKind = "submit" | "cancel" | "observe" | "observeVoid";

@@ -2,7 +2,6 @@
 import { OutcomeUnknownError } from "../errors.js";
 import { runWithTimeout, waitMillis } from "../http.js";
 import { computePaymentId } from "../payment.js";
-import { QUERY_HEDGE_DELAY_MILLIS } from "../query.js";
 import { DEFAULT_TIMEOUT_MILLIS } from "../submission.js";
 import type { Actions, PaymentTask, Reply, StartCall, Task, WalletEvent } from "./events.js";
 import type { Machine } from "./machine.js";
@@ -23,7 +22,6 @@ export class WalletHost {
   readonly #running = new Set<Promise<unknown>>();
   #lastStep: Promise<unknown> = Promise.resolve();
   #lastWrite: Promise<void> = Promise.resolve();
-  #accountReadsEnd: Promise<void> = Promise.resolve();
   #unwrittenLines: string[] = [];
   #compactionLineCount: number;
   #taskEnd = new AbortController();
@@ -109,47 +107,27 @@ export class WalletHost {
     return newest;
   }
 
-  /** Resolves to whether the outcome of a paid record is a verified refusal. */
-  async #refuteSale(record: PaymentRecord | undefined, signal: AbortSignal, onArchiveWait?: () => void): Promise<boolean> {
-    return record !== undefined && !this.machine.config.trustsGateways && this.requests.proveRefusal(record.signed, signal, onArchiveWait);
-  }
-
-  /**
-   * Reports the account together with any refusal of the newest sale. Once that outcome is confirmed as forgotten, the other
-   * gateways get twice the elapsed time, and at least QUERY_HEDGE_DELAY_MILLIS. Only compareOutcome waits for a later refusal.
-   */
-  async #runAccountRead(signal: AbortSignal): Promise<void> {
-    const [record, startMillis] = [this.#findNewestSale(), performance.now()];
-    let endWait = () => {};
-    const waitEnd = new Promise<void>((resolve) => (endWait = resolve));
-    const onArchiveWait = () => void waitMillis(Math.max(QUERY_HEDGE_DELAY_MILLIS, 2 * (performance.now() - startMillis)), signal).then(endWait);
-    let isLate = true;
-    const refusal = this.#refuteSale(record, signal, onArchiveWait).finally(() => (isLate = false));
-    const [read] = await Promise.all([this.requests.readAccount(signal), Promise.race([refusal, waitEnd])]);
-    const refuted = { type: "saleRefuted" as const, record: record!, isLate };
-    const events: WalletEvent[] = [{ type: "accountReadEnded", ...read }];
-    if (refuted.isLate) await this.#applyEvent(events.pop()!);
-    if (await refusal) events.push(refuted);
-    await Promise.all(events.map((event) => this.#applyEvent(event)));
+  /** Asks for the outcome of a paid record, and returns an event after a verified refusal. */
+  async #refuteSale(record: PaymentRecord | undefined, outerSignal: AbortSignal): Promise<WalletEvent[]> {
+    if (!record || this.machine.config.trustsGateways) return [];
+    const task = { kind: "observe", id: 0, call: 0, signed: record.signed, timeoutMillis: QUERY_TIMEOUT_MILLIS, graceMillis: 0 } as PaymentTask;
+    const { ended } = await runWithTimeout(task.timeoutMillis, outerSignal, (signal) => this.requests.runPaymentTask(task, signal));
+    return ended.status === "refused" ? [{ type: "saleRefuted", record }] : [];
   }
 
   /** Asks for the outcome of a paid record if another wallet can have spent its coin after a restore, and the latest account read has found a connection. */
   async compareOutcome(record: PaymentRecord, callerSignal?: AbortSignal): Promise<void> {
-    const [signal, wait] = [AbortSignal.any([this.#lifetime.signal, ...(callerSignal ? [callerSignal] : [])]), new AbortController()];
-    void this.#accountReadsEnd.then(() => wait.abort());
-    await waitMillis(DEFAULT_TIMEOUT_MILLIS, AbortSignal.any([signal, wait.signal]));
-    const { counters, account } = this.machine;
+    const [{ counters, account }, signal] = [this.machine, AbortSignal.any([this.#lifetime.signal, ...(callerSignal ? [callerSignal] : [])])];
     if (counters.skippedAtMillis <= 0 || !account.latestRead.isConnected || signal.aborted) return;
-    await this.#trackPromise(this.#refuteSale(record, signal).then((isRefused) => isRefused ? this.#applyEvent({ type: "saleRefuted", record }) : undefined));
+    await this.#trackPromise(this.#refuteSale(record, signal).then((refutations) => Promise.all(refutations.map((event) => this.#applyEvent(event)))));
   }
 
   #runBackgroundTask(task: Task): Promise<unknown> {
     const timeoutMillis = ("graceMillis" in task ? task.graceMillis : 0) + (task.timeoutMillis || DEFAULT_TIMEOUT_MILLIS);
     return runWithTimeout<unknown>(timeoutMillis, this.#lifetime.signal, async (signal) => {
       if (task.kind === "readAccount") {
-        const read = this.#runAccountRead(signal);
-        this.#accountReadsEnd = Promise.allSettled([this.#accountReadsEnd, read]).then(() => {});
-        return read;
+        const [read, refutations] = await Promise.all([this.requests.readAccount(signal), this.#refuteSale(this.#findNewestSale(), signal)]);
+        return Promise.all([{ type: "accountReadEnded" as const, ...read }, ...refutations].map((event) => this.#applyEvent(event)));
       }
       if (task.kind === "proveAccount") return this.#applyEvent({ type: "accountProofEnded", ...(await this.requests.proveAccount(task, signal, this.#lifetime.signal)) });
       if (task.kind === "searchAmount") return this.#applyEvent({ type: "amountSearchEnded", task: task.id, ...(await this.requests.findPaidAmount(task.request, signal, task.isStrict)) });

@@ -55,7 +55,7 @@ export class Machine extends WalletState {
         return void this.searches.delete(event.task);
       case "gapClaimed": // If the wallet shows no gap, the network can have lost spends.
         return (this.tasks.get(event.task)?.entry.minSequence ?? Infinity) <= this.counters.spentCount ? startProof(this) : undefined;
-      case "saleRefuted": return applyRefutation(this, event.record, event.isLate);
+      case "saleRefuted": return applyRefutation(this, event.record);
       case "writeFailed": this.hasWriteFailed = true;
     }
   }

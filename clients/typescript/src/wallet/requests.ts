@@ -180,14 +180,6 @@ export class WalletRequests {
     return result.isDenied ? this.#cancelKeyRecord(task, signal) : result;
   }
 
-  /** Resolves to whether the outcome of signed is a verified refusal. onArchiveWait is called once that outcome is confirmed as forgotten. */
-  async proveRefusal(signed: SignedPayment, outerSignal: AbortSignal, onArchiveWait?: () => void): Promise<boolean> {
-    const task = { kind: "observe", id: 0, call: 0, signed } as PaymentTask;
-    const paymentId = await computePaymentId(this.context.network.id, signed);
-    const { ended } = await runWithTimeout(QUERY_TIMEOUT_MILLIS, outerSignal, (signal) => this.#awaitOutcome(task, paymentId, ["forgotten", "unreachable", "pending"], signal, { observedSubject: "payment", onArchiveWait }));
-    return ended.status === "refused";
-  }
-
   /** Submits a chosen amount only after a search with an answer, and cancels it if another amount or expiry is proven. Between the searches it asks for the outcome. */
   async #submitAfterSearch(task: PaymentTask, signal: AbortSignal, onGap?: () => void): Promise<TaskResult> {
     for (const { signed } = task; ; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
@@ -212,7 +204,7 @@ export class WalletRequests {
   }
 
   /** Ends before signal aborts if the claims of endsAt make an outcome unlikely. */
-  #awaitOutcome(task: PaymentTask, id: string, endsAt: GatewayClaim[], outerSignal: AbortSignal, { onArchiveWait, ...hooks }: SubmissionHooks & { onArchiveWait?: () => void }, cancellationBody?: string): Promise<TaskResult & { isExhausted: boolean; isDenied: boolean }> {
+  #awaitOutcome(task: PaymentTask, id: string, endsAt: GatewayClaim[], outerSignal: AbortSignal, hooks: SubmissionHooks, cancellationBody?: string): Promise<TaskResult & { isExhausted: boolean; isDenied: boolean }> {
     const [claims, exhaustion, { signed }] = [new Map<string, GatewayClaim | undefined>(), new AbortController(), task];
     const countClaims = (selected: GatewayClaim[]) => [...claims.values()].filter((claim) => claim && selected.includes(claim)).length;
     const hasDenial = () => endsAt.includes("denied") && countClaims(["denied"]) > 0;
@@ -222,10 +214,7 @@ export class WalletRequests {
         const isPendingConfirmed = endsAt.includes("pending") && countClaims(["pending"]) >= this.#confirmingCount;
         if (isPendingConfirmed || countClaims(endsAt) >= Math.min(this.context.ranking.gateways.length, MAX_QUERY_GATEWAY_COUNT)) exhaustion.abort();
         const isDenialConfirmed = hasDenial() && countClaims(["denied", "unreachable"]) >= this.#confirmingCount;
-        if (isDenialConfirmed || (endsAt.includes("unreachable") && countClaims(["forgotten"]) >= this.#confirmingCount)) {
-          void waitMillis(ARCHIVE_TIMEOUT_MILLIS, signal).then(() => exhaustion.abort());
-          onArchiveWait?.();
-        }
+        if (isDenialConfirmed || (endsAt.includes("unreachable") && countClaims(["forgotten"]) >= this.#confirmingCount)) void waitMillis(ARCHIVE_TIMEOUT_MILLIS, signal).then(() => exhaustion.abort());
       };
       const options = { signal: AbortSignal.any([signal, exhaustion.signal]), timeoutMillis: Infinity };
       const submission = new Submission(this.context, signed, id, signed, options, cancellationBody, { ...hooks, isWaitShort: endsAt.includes("pending"), onClaim });
