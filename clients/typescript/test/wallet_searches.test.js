@@ -7,20 +7,24 @@ import { ZERO_REFERENCE, computeSpendId } from "../dist/payment.js";
 import { attestOutcome, network, payer, proveAccounts, sale, startGateways } from "./fixture.js";
 import { createStorage } from "./memory_storage.js";
 
-test("KB2262: the reference of a key command disables no search", async (context) => {
-  const reference = Buffer.from("voltra/k").toString("hex").padEnd(32, "0");
+/** Gives a wallet a request whose payment with another expiry the gateway proves, beside an account with nextSequence. */
+async function checkRenewedRequest(context, reference, nextSequence) {
   const request = { ...sale, reference, expiresAt: Math.floor(Date.now() / 1000) + 600, lastEpoch: 99 };
   const paid = await payer.signPayment(network.id, request);
   const paymentId = await voltra.computePaymentId(network.id, paid);
   const listed = { ...JSON.parse(voltra.formatPayment(paid)), ...attestOutcome(paymentId, "final", [...Array(10).keys()])[1] };
   const gateways = await startGateways(context, [(url, { method }) => {
     if (url.pathname.includes("/sales/")) return { payments: [listed] };
-    return method === "GET" ? { network_id: network.id, balance: "1000", next_sequence: "1" } : [503, {}];
+    return method === "GET" ? { network_id: network.id, balance: "1000", next_sequence: nextSequence } : [503, {}];
   }]);
   const wallet = await new voltra.Client({ network, gateways }).openWallet({ key: payer, storage: createStorage() });
   context.after(() => wallet.close());
   await assert.rejects(wallet.sendPayment({ ...request, expiresAt: request.expiresAt + 1 }), { code: "confirmation_required" });
-});
+}
+
+test("KB2262: the reference of a key command disables no search", (context) => checkRenewedRequest(context, Buffer.from("voltra/k").toString("hex").padEnd(32, "0"), "1"));
+
+test("KB9: a wallet without a sign of another one pays no request with another expiry", (context) => checkRenewedRequest(context, "09".repeat(16), "0"));
 
 /** Returns the proof of a task that expects checkpoint 100, and gets a current checkpoint 7. onRefutation gets the task's controller and that of the wallet. */
 async function proveEarlierAccount(context, onRefutation) {
