@@ -56,6 +56,11 @@ func (w *Wallet) collectAccountClaims(ctx context.Context) (read walletstate.Acc
 // proveAccount returns the newest verified account once it has reached task.MinSequence and task.MinCheckpoint, or when ctx ends.
 func (w *Wallet) proveAccount(ctx context.Context, task *walletstate.Task) (proven walletstate.AccountProofEnded) {
 	c, expectedCheckpoint := w.config.Client, task.ExpectedCheckpoint
+	if task.NeedsHeader {
+		headerNumbers := make(chan uint64, 1)
+		go func() { headerNumbers <- c.fetchCurrentHeaderNumber(ctx) }()
+		defer func() { proven.HeaderNumber = <-headerNumbers }()
+	}
 	for minCheckpoint := uint64(1); ctx.Err() == nil; sleepFor(ctx, pollInterval) {
 		account, err := c.GetCertifiedAccount(ctx, w.config.Key.GetAddress(), minCheckpoint)
 		if err != nil || !account.IsVerified && !c.config.TrustGateways {
@@ -74,6 +79,14 @@ func (w *Wallet) proveAccount(ctx context.Context, task *walletstate.Task) (prov
 		minCheckpoint = max(proven.Checkpoint+1, task.MinCheckpoint) // Otherwise one gateway could use up the timeout with older ones.
 	}
 	return proven
+}
+
+// fetchCurrentHeaderNumber returns 0 unless a gateway proves a recent checkpoint.
+func (c *Client) fetchCurrentHeaderNumber(ctx context.Context) uint64 {
+	if header, err := c.fetchHeader(ctx, nil); err == nil && isRecent(header) {
+		return header.Number
+	}
+	return 0
 }
 
 // refuteRestore returns the account in a checkpoint that reaches expectedCheckpoint or is far after earlier, or else earlier.

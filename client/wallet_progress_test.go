@@ -82,6 +82,22 @@ func TestOfflineSaleWithADistantLastEpochIsNotCharged(t *testing.T) {
 	}
 }
 
+// KB10. The gateway serves checkpoints, and fails for accounts and their proofs.
+func TestHeaderWithoutAnAccountShowsADistantLastEpoch(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.reopenWallet(t, f.openUsedWallet(t, f.serveHonestly), routeRequests("/v1/accounts/", func(writer http.ResponseWriter, _ *http.Request) {
+			writeJSON(writer, http.StatusServiceUnavailable, payment.Problem{Code: "overloaded"})
+		}, f.serveHonestly))
+		request := newRangedRequest(8000, 1)
+		request.LastEpoch = fakeEpoch + payment.MaxLifetimeEpochs + 60
+		_, err := wallet.Sign(t.Context(), request)
+		require.ErrorContains(t, err, "last_epoch")
+		require.Empty(t, wallet.ListPending())
+		request.LastEpoch = fakeEpoch + payment.MaxLifetimeEpochs + 4 // The shop can have a later checkpoint.
+		requireSign(t, wallet, request, 1)
+	})
+}
+
 func TestSignWaitsForTheCheckpointOfTheShop(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet, request := f.openUsedWallet(t, serveNothing, f.serveHonestly), newRangedRequest(350, 1)

@@ -25,6 +25,8 @@ type accountQueries struct {
 	readDueTime time.Time
 	// currentProofCount counts the proofs with AccountProofEnded.IsCurrent.
 	currentProofCount int
+	// headerNumber is AccountProofEnded.HeaderNumber of the latest proof task.
+	headerNumber uint64
 }
 
 func (m *Machine) startAccountRead() {
@@ -97,7 +99,7 @@ func (p *purchase) proveDoubtfulSequence(m *Machine) {
 
 func (e AccountProofEnded) applyTo(m *Machine) {
 	c := &m.counters
-	m.account.isProving = false
+	m.account.isProving, m.account.headerNumber = false, e.HeaderNumber
 	if !m.config.TrustsGateways {
 		c.dropLostEpochs(&e)
 		c.ProvenAtMillis = max(c.ProvenAtMillis, e.TimeMillis)

@@ -93,7 +93,7 @@ type AccountReadEnded struct {
 	IsWrongNetwork bool
 }
 
-// AccountProofEnded is the result of TaskProveAccount. It is zero if no proof was verified.
+// AccountProofEnded is the result of TaskProveAccount. If no proof was verified, only HeaderNumber can be set.
 type AccountProofEnded struct {
 	NextSequence, Checkpoint uint64
 	TimeMillis               int64 // of the checkpoint
@@ -101,6 +101,8 @@ type AccountProofEnded struct {
 	IsCurrent bool
 	// HasLaterPayments is the claim that final payments have changed the account since.
 	HasLaterPayments bool
+	// HeaderNumber is that of a current certified header, which Task.NeedsHeader asks for, or 0. It needs no account proof.
+	HeaderNumber uint64
 }
 
 // AmountSearchEnded is the result of TaskSearchAmount.
@@ -174,6 +176,8 @@ type Task struct {
 	MinSequence, MinCheckpoint uint64
 	// ExpectedCheckpoint is the lowest current checkpoint that shows no restore. After a lower one, TaskProveAccount asks all gateways for it.
 	ExpectedCheckpoint uint64
+	// NeedsHeader makes TaskProveAccount ask for AccountProofEnded.HeaderNumber too.
+	NeedsHeader bool
 }
 
 // Reply is the state of a call.

@@ -66,9 +66,11 @@ func (p *purchase) getLastEpoch() uint64 {
 	return p.Request.LastEpoch
 }
 
-// lacksCheckpoint reports whether Sign must fail after proveCancellable. It signs without the evidence only if no gateway reports or proves the account.
+// lacksCheckpoint reports whether Sign must fail after proveCancellable. It signs without the evidence only if no gateway
+// reports or proves the account, and no current header shows the payment as premature.
 func (p *purchase) lacksCheckpoint(m *Machine) bool {
-	return p.needsCheckpoint(m) && (p.hasCurrentProof(m) || p.hasAccountClaim(m))
+	isPremature := p.isOnline && m.account.headerNumber > 0 && p.getLastEpoch() > m.account.headerNumber+payment.MaxLifetimeEpochs+maxEpochLag
+	return p.needsCheckpoint(m) && (p.hasCurrentProof(m) || p.hasAccountClaim(m) || isPremature)
 }
 
 func (p *purchase) hasAccountClaim(m *Machine) bool {
@@ -85,7 +87,7 @@ func (p *purchase) proveCancellable(m *Machine) {
 		timeout = checkpointTimeout
 	}
 	if p.needsCheckpoint(m) {
-		m.startProofTask(Task{Timeout: timeout, MinCheckpoint: p.getLastEpoch() - payment.MaxLifetimeEpochs})
+		m.startProofTask(Task{Timeout: timeout, MinCheckpoint: p.getLastEpoch() - payment.MaxLifetimeEpochs, NeedsHeader: !p.hasAccountClaim(m)})
 	}
 }
 

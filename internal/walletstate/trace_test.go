@@ -95,7 +95,7 @@ func convertEvent(event Event) traceObject {
 	case AmountSearchEnded:
 		return traceObject{"type": "amountSearchEnded", "task": e.Task, "paidAmount": e.PaidAmount, "isAnswered": e.IsAnswered, "hasOtherExpiry": e.HasOtherExpiry}
 	case AccountProofEnded:
-		return traceObject{"type": "accountProofEnded", "nextSequence": e.NextSequence, "checkpoint": e.Checkpoint, "isCurrent": e.IsCurrent, "timeMillis": e.TimeMillis, "hasLaterPayments": e.HasLaterPayments}
+		return traceObject{"type": "accountProofEnded", "nextSequence": e.NextSequence, "checkpoint": e.Checkpoint, "isCurrent": e.IsCurrent, "timeMillis": e.TimeMillis, "hasLaterPayments": e.HasLaterPayments, "headerNumber": e.HeaderNumber}
 	}
 	panic(fmt.Sprintf("%T has no trace form", event))
 }
@@ -104,7 +104,7 @@ func convertTask(task Task) any {
 	converted := traceObject{
 		"kind": taskNames[task.Kind], "id": task.ID, "call": task.Call, "timeoutMillis": task.Timeout.Milliseconds(), "graceMillis": task.GracePeriod.Milliseconds(),
 		"isExpired": task.IsExpired, "isReported": task.IsReported, "minSequence": task.MinSequence, "minCheckpoint": task.MinCheckpoint, "checksAmount": task.ChecksAmount,
-		"expectedCheckpoint": task.ExpectedCheckpoint,
+		"expectedCheckpoint": task.ExpectedCheckpoint, "needsHeader": task.NeedsHeader,
 	}
 	if task.Kind < TaskReadAccount {
 		converted["signed"] = json.RawMessage(task.Signed.AppendJSON(nil))

@@ -94,3 +94,16 @@ test("KB1833: a purchase and a repeat wait for the refusal from a slow archive",
   [wallet, isForgotten] = [await client.openWallet({ key: payer, storage }), true];
   for (const byte of ["02", "01"]) await assert.rejects(sendPayment(byte), { code: "confirmation_required" });
 });
+
+test("KB10: a header without an account shows a distant last epoch", async (context) => {
+  const serveProof = proveAccounts([[payer.address, 1000n, 0n]]);
+  const gateways = await startGateways(context, [(url) => {
+    if (url.pathname.includes("/accounts/")) return [503, { code: "overloaded" }];
+    return url.pathname.endsWith("/proof") ? serveProof(url) : { network_id: network.id, payments: [] };
+  }]);
+  const wallet = await new voltra.Client({ network, gateways }).openWallet({ key: payer, storage: createStorage() });
+  context.after(() => wallet.close());
+  const request = { ...sale, expiresAt: Math.floor(Date.now() / 1000) + 600 };
+  await assert.rejects(wallet.signPayment({ ...request, lastEpoch: 1000 }), { code: "last_epoch_too_far" });
+  assert.equal((await wallet.signPayment({ ...request, lastEpoch: 270 })).ranged.lastEpoch, 270);
+});

@@ -54,6 +54,8 @@ export interface AccountProof {
   timeMillis: number;
   /** The claim that final payments have changed the account since. */
   hasLaterPayments?: boolean;
+  /** That of a current certified header, which ProofTask.needsHeader asks for. It needs no account proof. */
+  headerNumber?: number;
 }
 
 export interface AmountSearch {
@@ -106,6 +108,8 @@ export interface ProofTask {
   minCheckpoint: number;
   /** The lowest current checkpoint that shows no restore. After a lower one, the task asks all gateways for it. */
   expectedCheckpoint: number;
+  /** Asks for AccountProof.headerNumber too. */
+  needsHeader: boolean;
 }
 
 /** The host reports the end of each task exactly once. */

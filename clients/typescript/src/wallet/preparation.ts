@@ -2,7 +2,7 @@
 import { MAX_LIFETIME_EPOCHS, MAX_REPLACED_COUNT } from "../ranged.js";
 import { type Failure, type Reply, type StartPurchase, failCall } from "./events.js";
 import { getSaleKey, isExpired } from "./record.js";
-import { CERTIFICATION_TIMEOUT_MILLIS, type Entry, QUERY_TIMEOUT_MILLIS, type WalletState } from "./state.js";
+import { CERTIFICATION_TIMEOUT_MILLIS, type Entry, MAX_EPOCH_LAG, QUERY_TIMEOUT_MILLIS, type WalletState } from "./state.js";
 import {
   CANCELLATION_TIMEOUT_MILLIS, HAND_OVER_GRACE_MILLIS, chooseBackgroundTask, fillGaps, getGraceMillis, proveAssumedCoins, proveSkippedTime, startAccountRead, startBackgroundTask, startProof, startTask,
 } from "./tasks.js";
@@ -34,8 +34,9 @@ export class Preparation {
 
   get isRequestExpired(): boolean { return isExpired(this.m.nowMillis, this.start.request.expiresAt); }
   get hasCurrentProof(): boolean { return this.m.account.currentProofCount > this.#initialProofCount; }
-  /** A shop would get a payment that no checkpoint shows as cancellable, although a gateway reports or proves the account. */
-  get lacksCheckpoint(): boolean { return this.#needsCheckpoint && (this.hasCurrentProof || this.#hasAccountClaim); }
+  /** A shop would get a payment that no checkpoint shows as cancellable, although a gateway reports or proves the account, or a current header shows it as premature. */
+  get lacksCheckpoint(): boolean { return this.#needsCheckpoint && (this.hasCurrentProof || this.#hasAccountClaim || this.#isPremature); }
+  get #isPremature(): boolean { return this.isOnline && this.m.account.headerNumber > 0 && this.#paymentLastEpoch > this.m.account.headerNumber + MAX_LIFETIME_EPOCHS + MAX_EPOCH_LAG; }
   get #hasAccountClaim(): boolean { return this.#hasRead && this.m.account.latestRead.hasClaim; }
   get #needsSequence(): boolean { return !this.existing && !this.isRanged; }
   get #needsProof(): boolean { return this.#needsSequence || this.#needsCheckpoint; }
@@ -146,7 +147,7 @@ export class Preparation {
     this.stage = "proof";
     if (!this.isOnline) return undefined;
     if (this.#needsSequence && this.#hasRead) this.#proveDoubtfulSequence();
-    if (this.#needsCheckpoint) startProof(m, { minCheckpoint: this.#paymentLastEpoch - MAX_LIFETIME_EPOCHS, ...(this.#hasAccountClaim && { timeoutMillis: CHECKPOINT_TIMEOUT_MILLIS }) });
+    if (this.#needsCheckpoint) startProof(m, { minCheckpoint: this.#paymentLastEpoch - MAX_LIFETIME_EPOCHS, ...(this.#hasAccountClaim ? { timeoutMillis: CHECKPOINT_TIMEOUT_MILLIS } : { needsHeader: true }) });
     if (this.existing) return undefined;
     const epoch = Math.max(m.counters.provenCheckpoint, m.hasExactPayment ? 0 : this.lastEpoch);
     if (m.unattended.some((open) => !open.record.isPremature && open.isPrematureAt(epoch))) startProof(m);

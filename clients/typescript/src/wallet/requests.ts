@@ -1,7 +1,7 @@
 // Runs the wallet's tasks on the network. client/wallet_tasks.go, wallet_account.go and observation.go do the same.
 import { type Account, queryCertifiedAccount } from "../account.js";
 import { decodeAddress } from "../address.js";
-import { CheckpointReader, POLL_INTERVAL_MILLIS } from "../checkpoint.js";
+import { CheckpointReader, POLL_INTERVAL_MILLIS, isRecent } from "../checkpoint.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError } from "../errors.js";
 import { fetchJson, getBody, runWithTimeout, waitMillis } from "../http.js";
 import { type Key, type Payment, ZERO_REFERENCE, acceptsAmount, computePaymentId, computeRequestKey, computeSpendId, type SignedPayment } from "../payment.js";
@@ -121,7 +121,8 @@ export class WalletRequests {
   }
 
   /** Returns the newest verified account once it has reached both minimums, or when signal aborts. closeSignal aborts when the wallet closes. */
-  async proveAccount({ minSequence, minCheckpoint, expectedCheckpoint, timeoutMillis }: ProofTask, signal: AbortSignal, closeSignal: AbortSignal): Promise<AccountProof> {
+  async proveAccount({ minSequence, minCheckpoint, expectedCheckpoint, needsHeader, timeoutMillis }: ProofTask, signal: AbortSignal, closeSignal: AbortSignal): Promise<AccountProof> {
+    const header = needsHeader ? this.createReader(timeoutMillis, signal).getHeader().catch(() => undefined) : undefined;
     let proven: AccountProof = { nextSequence: 0, checkpoint: 0, isCurrent: false, timeMillis: 0 };
     for (let nextCheckpoint = 1; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
       let account = await this.#queryAccount(nextCheckpoint, timeoutMillis, signal);
@@ -134,7 +135,8 @@ export class WalletRequests {
       if (proven.nextSequence >= minSequence && proven.checkpoint >= minCheckpoint) break;
       nextCheckpoint = Math.max(proven.checkpoint + 1, minCheckpoint); // Otherwise one gateway could use up the timeout with older ones.
     }
-    return proven;
+    const latest = await header;
+    return latest && isRecent(latest) ? { ...proven, headerNumber: latest.checkpoint.number } : proven;
   }
 
   /** Returns only a verified account. */

@@ -59,7 +59,7 @@ export class WalletState {
   readonly searches = new Map<number, (search: AmountSearch) => void>();
   readonly account = {
     isReading: false, isProving: false, hasCheckedLowRead: false, latestRead: NO_READ as AccountRead, readDueMillis: 0, currentProofCount: 0,
-    currentProof: undefined as AccountProof | undefined, comparisonDueMillis: 0,
+    currentProof: undefined as AccountProof | undefined, comparisonDueMillis: 0, headerNumber: 0,
   };
   /** internal/walletstate/pipeline.go says when an exact payment may follow an unresolved one. */
   readonly pipeline = { state: "closed" as "closed" | "ready" | "fencing" | "open", fence: undefined as Entry | undefined, inFlight: new Set<Entry>(), waitingCalls: new Set<number>(), fenceCount: 0, unfundedFenceNumber: 0 };

@@ -57,7 +57,7 @@ export function startAccountRead(m: WalletState): void {
 
 export function startProof(m: WalletState, fields: Partial<ProofTask> = {}): void {
   const expectedCheckpoint = Math.max(m.counters.provenCheckpoint, m.counters.highestEpoch, MAX_EPOCH_LAG) - MAX_EPOCH_LAG;
-  if (!m.account.isProving) m.actions.tasks.push({ kind: "proveAccount", timeoutMillis: QUERY_TIMEOUT_MILLIS, minSequence: 0, minCheckpoint: 0, expectedCheckpoint, ...fields });
+  if (!m.account.isProving) m.actions.tasks.push({ kind: "proveAccount", timeoutMillis: QUERY_TIMEOUT_MILLIS, minSequence: 0, minCheckpoint: 0, expectedCheckpoint, needsHeader: false, ...fields });
   m.account.isProving = true;
 }
 
@@ -128,7 +128,7 @@ function markLostSales(m: WalletState, nextSequence: number): void {
 
 export async function applyAccountProof(m: WalletState, proof: AccountProof): Promise<void> {
   const [{ counters }, { nextSequence, checkpoint, isCurrent, timeMillis, hasLaterPayments }] = [m, proof];
-  m.account.isProving = false;
+  [m.account.isProving, m.account.headerNumber] = [false, proof.headerNumber ?? 0];
   const isReplay = checkpoint < counters.provenCheckpoint && timeMillis <= counters.provenAtMillis; // To a slow clock, it can be current.
   if (!m.config.trustsGateways) counters.provenAtMillis = Math.max(counters.provenAtMillis, timeMillis);
   if (isCurrent && !isReplay && !m.config.trustsGateways) { // Later epochs are lost in a restore, or overstated.

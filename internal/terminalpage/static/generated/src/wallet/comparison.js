@@ -3,11 +3,11 @@ import { UNDATED_MILLIS, getRecordKey, isVerifiedPaid } from "./record.js";
 import { CERTIFICATION_TIMEOUT_MILLIS, MAX_EPOCH_LAG } from "./state.js";
 import { startAccountRead, startProof } from "./tasks.js";
 const hasLowerRead = ({ account: { latestRead }, counters }) => latestRead.hasClaim && latestRead.nextSequence < counters.spentCount;
-export function applyRefutation(m, record, isLate = false) {
+export function applyRefutation(m, record) {
     const sale = m.sales.get(getRecordKey(record));
     if (sale?.record.paymentId !== record.paymentId || !isVerifiedPaid(sale.record))
         return;
-    if (isLate || !hasLowerRead(m))
+    if (!hasLowerRead(m))
         m.counters.skippedAtMillis = UNDATED_MILLIS;
     m.storeRecord(sale, { state: "lost", isVerified: false });
 }

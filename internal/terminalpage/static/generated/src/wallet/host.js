@@ -1,7 +1,6 @@
 import { OutcomeUnknownError } from "../errors.js";
 import { runWithTimeout, waitMillis } from "../http.js";
 import { computePaymentId } from "../payment.js";
-import { QUERY_HEDGE_DELAY_MILLIS } from "../query.js";
 import { DEFAULT_TIMEOUT_MILLIS } from "../submission.js";
 import { isVerifiedPaid } from "./record.js";
 import { describeUnknown } from "./requests.js";
@@ -20,7 +19,6 @@ export class WalletHost {
     #running = new Set();
     #lastStep = Promise.resolve();
     #lastWrite = Promise.resolve();
-    #accountReadsEnd = Promise.resolve();
     #unwrittenLines = [];
     #compactionLineCount;
     #taskEnd = new AbortController();
@@ -102,41 +100,25 @@ export class WalletHost {
                 newest = record;
         return newest;
     }
-    async #refuteSale(record, signal, onArchiveWait) {
-        return record !== undefined && !this.machine.config.trustsGateways && this.requests.proveRefusal(record.signed, signal, onArchiveWait);
-    }
-    async #runAccountRead(signal) {
-        const [record, startMillis] = [this.#findNewestSale(), performance.now()];
-        let endWait = () => { };
-        const waitEnd = new Promise((resolve) => (endWait = resolve));
-        const onArchiveWait = () => void waitMillis(Math.max(QUERY_HEDGE_DELAY_MILLIS, 2 * (performance.now() - startMillis)), signal).then(endWait);
-        let isLate = true;
-        const refusal = this.#refuteSale(record, signal, onArchiveWait).finally(() => (isLate = false));
-        const [read] = await Promise.all([this.requests.readAccount(signal), Promise.race([refusal, waitEnd])]);
-        const refuted = { type: "saleRefuted", record: record, isLate };
-        const events = [{ type: "accountReadEnded", ...read }];
-        if (refuted.isLate)
-            await this.#applyEvent(events.pop());
-        if (await refusal)
-            events.push(refuted);
-        await Promise.all(events.map((event) => this.#applyEvent(event)));
+    async #refuteSale(record, outerSignal) {
+        if (!record || this.machine.config.trustsGateways)
+            return [];
+        const task = { kind: "observe", id: 0, call: 0, signed: record.signed, timeoutMillis: QUERY_TIMEOUT_MILLIS, graceMillis: 0 };
+        const { ended } = await runWithTimeout(task.timeoutMillis, outerSignal, (signal) => this.requests.runPaymentTask(task, signal));
+        return ended.status === "refused" ? [{ type: "saleRefuted", record }] : [];
     }
     async compareOutcome(record, callerSignal) {
-        const [signal, wait] = [AbortSignal.any([this.#lifetime.signal, ...(callerSignal ? [callerSignal] : [])]), new AbortController()];
-        void this.#accountReadsEnd.then(() => wait.abort());
-        await waitMillis(DEFAULT_TIMEOUT_MILLIS, AbortSignal.any([signal, wait.signal]));
-        const { counters, account } = this.machine;
+        const [{ counters, account }, signal] = [this.machine, AbortSignal.any([this.#lifetime.signal, ...(callerSignal ? [callerSignal] : [])])];
         if (counters.skippedAtMillis <= 0 || !account.latestRead.isConnected || signal.aborted)
             return;
-        await this.#trackPromise(this.#refuteSale(record, signal).then((isRefused) => isRefused ? this.#applyEvent({ type: "saleRefuted", record }) : undefined));
+        await this.#trackPromise(this.#refuteSale(record, signal).then((refutations) => Promise.all(refutations.map((event) => this.#applyEvent(event)))));
     }
     #runBackgroundTask(task) {
         const timeoutMillis = ("graceMillis" in task ? task.graceMillis : 0) + (task.timeoutMillis || DEFAULT_TIMEOUT_MILLIS);
         return runWithTimeout(timeoutMillis, this.#lifetime.signal, async (signal) => {
             if (task.kind === "readAccount") {
-                const read = this.#runAccountRead(signal);
-                this.#accountReadsEnd = Promise.allSettled([this.#accountReadsEnd, read]).then(() => { });
-                return read;
+                const [read, refutations] = await Promise.all([this.requests.readAccount(signal), this.#refuteSale(this.#findNewestSale(), signal)]);
+                return Promise.all([{ type: "accountReadEnded", ...read }, ...refutations].map((event) => this.#applyEvent(event)));
             }
             if (task.kind === "proveAccount")
                 return this.#applyEvent({ type: "accountProofEnded", ...(await this.requests.proveAccount(task, signal, this.#lifetime.signal)) });

@@ -51,7 +51,7 @@ export class Machine extends WalletState {
                 return void this.searches.delete(event.task);
             case "gapClaimed":
                 return (this.tasks.get(event.task)?.entry.minSequence ?? Infinity) <= this.counters.spentCount ? startProof(this) : undefined;
-            case "saleRefuted": return applyRefutation(this, event.record, event.isLate);
+            case "saleRefuted": return applyRefutation(this, event.record);
             case "writeFailed": this.hasWriteFailed = true;
         }
     }

@@ -1,7 +1,7 @@
 import { MAX_LIFETIME_EPOCHS, MAX_REPLACED_COUNT } from "../ranged.js";
 import { failCall } from "./events.js";
 import { getSaleKey, isExpired } from "./record.js";
-import { CERTIFICATION_TIMEOUT_MILLIS, QUERY_TIMEOUT_MILLIS } from "./state.js";
+import { CERTIFICATION_TIMEOUT_MILLIS, MAX_EPOCH_LAG, QUERY_TIMEOUT_MILLIS } from "./state.js";
 import { CANCELLATION_TIMEOUT_MILLIS, HAND_OVER_GRACE_MILLIS, chooseBackgroundTask, fillGaps, getGraceMillis, proveAssumedCoins, proveSkippedTime, startAccountRead, startBackgroundTask, startProof, startTask, } from "./tasks.js";
 const MAX_OBSERVATION_COUNT = 256;
 const CHECKPOINT_TIMEOUT_MILLIS = 3 * QUERY_TIMEOUT_MILLIS;
@@ -28,7 +28,8 @@ export class Preparation {
     }
     get isRequestExpired() { return isExpired(this.m.nowMillis, this.start.request.expiresAt); }
     get hasCurrentProof() { return this.m.account.currentProofCount > this.#initialProofCount; }
-    get lacksCheckpoint() { return this.#needsCheckpoint && (this.hasCurrentProof || this.#hasAccountClaim); }
+    get lacksCheckpoint() { return this.#needsCheckpoint && (this.hasCurrentProof || this.#hasAccountClaim || this.#isPremature); }
+    get #isPremature() { return this.isOnline && this.m.account.headerNumber > 0 && this.#paymentLastEpoch > this.m.account.headerNumber + MAX_LIFETIME_EPOCHS + MAX_EPOCH_LAG; }
     get #hasAccountClaim() { return this.#hasRead && this.m.account.latestRead.hasClaim; }
     get #needsSequence() { return !this.existing && !this.isRanged; }
     get #needsProof() { return this.#needsSequence || this.#needsCheckpoint; }
@@ -153,7 +154,7 @@ export class Preparation {
         if (this.#needsSequence && this.#hasRead)
             this.#proveDoubtfulSequence();
         if (this.#needsCheckpoint)
-            startProof(m, { minCheckpoint: this.#paymentLastEpoch - MAX_LIFETIME_EPOCHS, ...(this.#hasAccountClaim && { timeoutMillis: CHECKPOINT_TIMEOUT_MILLIS }) });
+            startProof(m, { minCheckpoint: this.#paymentLastEpoch - MAX_LIFETIME_EPOCHS, ...(this.#hasAccountClaim ? { timeoutMillis: CHECKPOINT_TIMEOUT_MILLIS } : { needsHeader: true }) });
         if (this.existing)
             return undefined;
         const epoch = Math.max(m.counters.provenCheckpoint, m.hasExactPayment ? 0 : this.lastEpoch);

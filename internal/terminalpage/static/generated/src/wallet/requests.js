@@ -1,6 +1,6 @@
 import { queryCertifiedAccount } from "../account.js";
 import { decodeAddress } from "../address.js";
-import { CheckpointReader, POLL_INTERVAL_MILLIS } from "../checkpoint.js";
+import { CheckpointReader, POLL_INTERVAL_MILLIS, isRecent } from "../checkpoint.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError } from "../errors.js";
 import { fetchJson, getBody, runWithTimeout, waitMillis } from "../http.js";
 import { ZERO_REFERENCE, acceptsAmount, computePaymentId, computeRequestKey, computeSpendId } from "../payment.js";
@@ -103,7 +103,8 @@ export class WalletRequests {
             void Promise.all(Array.from({ length: Math.max(QUERY_FANOUT, 2 * requiredCount - 1) }, askNextGateway)).then(() => resolve({ isAnswered: !isStrict && emptyCount > 0 }));
         }));
     }
-    async proveAccount({ minSequence, minCheckpoint, expectedCheckpoint, timeoutMillis }, signal, closeSignal) {
+    async proveAccount({ minSequence, minCheckpoint, expectedCheckpoint, needsHeader, timeoutMillis }, signal, closeSignal) {
+        const header = needsHeader ? this.createReader(timeoutMillis, signal).getHeader().catch(() => undefined) : undefined;
         let proven = { nextSequence: 0, checkpoint: 0, isCurrent: false, timeMillis: 0 };
         for (let nextCheckpoint = 1; !signal.aborted; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
             let account = await this.#queryAccount(nextCheckpoint, timeoutMillis, signal);
@@ -118,7 +119,8 @@ export class WalletRequests {
                 break;
             nextCheckpoint = Math.max(proven.checkpoint + 1, minCheckpoint);
         }
-        return proven;
+        const latest = await header;
+        return latest && isRecent(latest) ? { ...proven, headerNumber: latest.checkpoint.number } : proven;
     }
     #queryAccount(minCheckpoint, timeoutMillis, signal) {
         return queryCertifiedAccount(this.createReader(timeoutMillis, signal), this.key.address, minCheckpoint).then((account) => (account.isVerified ? account : undefined), () => undefined);
@@ -162,12 +164,6 @@ export class WalletRequests {
         const result = await this.#awaitOutcome(task, paymentId, endsAt, signal, { expiryVoidBody: voidBody, onGap }, kind === "cancel" ? voidBody : undefined);
         return result.isDenied ? this.#cancelKeyRecord(task, signal) : result;
     }
-    async proveRefusal(signed, outerSignal, onArchiveWait) {
-        const task = { kind: "observe", id: 0, call: 0, signed };
-        const paymentId = await computePaymentId(this.context.network.id, signed);
-        const { ended } = await runWithTimeout(QUERY_TIMEOUT_MILLIS, outerSignal, (signal) => this.#awaitOutcome(task, paymentId, ["forgotten", "unreachable", "pending"], signal, { observedSubject: "payment", onArchiveWait }));
-        return ended.status === "refused";
-    }
     async #submitAfterSearch(task, signal, onGap) {
         for (const { signed } = task;; await waitMillis(POLL_INTERVAL_MILLIS, signal)) {
             const { paidAmount = signed.amount, hasOtherExpiry, isAnswered } = await this.findPaidAmount(getRecordRequest({ signed, hasChosenAmount: true }), signal);
@@ -188,7 +184,7 @@ export class WalletRequests {
         const reference = ranged ? (await computeRequestKey(signed, ranged)).slice(0, ZERO_REFERENCE.length) : ZERO_REFERENCE;
         return computeSpendId(this.context.network.id, { payer, sequence, payee: payer, amount: 0n, reference, expiresAt, ranged: ranged && { ...ranged, nonce: 0, replaces: "" } });
     }
-    #awaitOutcome(task, id, endsAt, outerSignal, { onArchiveWait, ...hooks }, cancellationBody) {
+    #awaitOutcome(task, id, endsAt, outerSignal, hooks, cancellationBody) {
         const [claims, exhaustion, { signed }] = [new Map(), new AbortController(), task];
         const countClaims = (selected) => [...claims.values()].filter((claim) => claim && selected.includes(claim)).length;
         const hasDenial = () => endsAt.includes("denied") && countClaims(["denied"]) > 0;
@@ -199,10 +195,8 @@ export class WalletRequests {
                 if (isPendingConfirmed || countClaims(endsAt) >= Math.min(this.context.ranking.gateways.length, MAX_QUERY_GATEWAY_COUNT))
                     exhaustion.abort();
                 const isDenialConfirmed = hasDenial() && countClaims(["denied", "unreachable"]) >= this.#confirmingCount;
-                if (isDenialConfirmed || (endsAt.includes("unreachable") && countClaims(["forgotten"]) >= this.#confirmingCount)) {
+                if (isDenialConfirmed || (endsAt.includes("unreachable") && countClaims(["forgotten"]) >= this.#confirmingCount))
                     void waitMillis(ARCHIVE_TIMEOUT_MILLIS, signal).then(() => exhaustion.abort());
-                    onArchiveWait?.();
-                }
             };
             const options = { signal: AbortSignal.any([signal, exhaustion.signal]), timeoutMillis: Infinity };
             const submission = new Submission(this.context, signed, id, signed, options, cancellationBody, { ...hooks, isWaitShort: endsAt.includes("pending"), onClaim });

@@ -37,7 +37,7 @@ export class WalletState {
     searches = new Map();
     account = {
         isReading: false, isProving: false, hasCheckedLowRead: false, latestRead: NO_READ, readDueMillis: 0, currentProofCount: 0,
-        currentProof: undefined, comparisonDueMillis: 0,
+        currentProof: undefined, comparisonDueMillis: 0, headerNumber: 0,
     };
     pipeline = { state: "closed", fence: undefined, inFlight: new Set(), waitingCalls: new Set(), fenceCount: 0, unfundedFenceNumber: 0 };
     lostSpentCount = 0;

@@ -52,7 +52,7 @@ export function startAccountRead(m) {
 export function startProof(m, fields = {}) {
     const expectedCheckpoint = Math.max(m.counters.provenCheckpoint, m.counters.highestEpoch, MAX_EPOCH_LAG) - MAX_EPOCH_LAG;
     if (!m.account.isProving)
-        m.actions.tasks.push({ kind: "proveAccount", timeoutMillis: QUERY_TIMEOUT_MILLIS, minSequence: 0, minCheckpoint: 0, expectedCheckpoint, ...fields });
+        m.actions.tasks.push({ kind: "proveAccount", timeoutMillis: QUERY_TIMEOUT_MILLIS, minSequence: 0, minCheckpoint: 0, expectedCheckpoint, needsHeader: false, ...fields });
     m.account.isProving = true;
 }
 export function proveClosed(m, open, timeoutMillis) {
@@ -118,7 +118,7 @@ function markLostSales(m, nextSequence) {
 }
 export async function applyAccountProof(m, proof) {
     const [{ counters }, { nextSequence, checkpoint, isCurrent, timeMillis, hasLaterPayments }] = [m, proof];
-    m.account.isProving = false;
+    [m.account.isProving, m.account.headerNumber] = [false, proof.headerNumber ?? 0];
     const isReplay = checkpoint < counters.provenCheckpoint && timeMillis <= counters.provenAtMillis;
     if (!m.config.trustsGateways)
         counters.provenAtMillis = Math.max(counters.provenAtMillis, timeMillis);
