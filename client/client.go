@@ -81,8 +81,6 @@ type Client struct {
 	proofLocks sync.Map
 	// waitRejections maps a gateway to the waitRejection of its latest HTTP 429 to a wait.
 	waitRejections sync.Map
-	// gatewaysWithoutArchive is the set of the base URLs that have answered HTTP 404 for /v1/archive.
-	gatewaysWithoutArchive sync.Map
 
 	mutex    sync.Mutex // guards terminal and its attempts
 	terminal *failover.Terminal

@@ -24,12 +24,13 @@ type dateSample struct {
 	sendTime, arrivalTime time.Time
 }
 
-// gatewayChecks holds what the gateways claim about their network and the time. It detects
+// gatewayChecks holds what the gateways claim about their network, their archive and the time. It detects
 // misconfiguration, not lies.
 type gatewayChecks struct {
-	mutex             sync.Mutex
-	dates             map[string]dateSample // by host
-	networkCheckTimes map[string]time.Time  // by base URL
+	mutex                  sync.Mutex
+	dates                  map[string]dateSample // by host
+	networkCheckTimes      map[string]time.Time  // by base URL
+	gatewaysWithoutArchive sync.Map              // the set of the base URLs that have answered HTTP 404 for /v1/archive
 }
 
 func (g *gatewayChecks) recordDate(host string, sample dateSample) {

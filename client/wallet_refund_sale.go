@@ -90,12 +90,12 @@ func (c *Client) verifyForgottenSale(ctx, archiveContext context.Context, sale *
 
 // checkArchiveDisabled returns nil if gateway has told this client, now or earlier, that it has no archive.
 func (c *Client) checkArchiveDisabled(ctx context.Context, gateway string) error {
-	if _, isKnown := c.gatewaysWithoutArchive.Load(gateway); isKnown {
+	if _, isKnown := c.checks.gatewaysWithoutArchive.Load(gateway); isKnown {
 		return nil
 	}
 	_, err := fetchJSON[statement.Coverage](ctx, c, gateway+"/v1/archive")
 	if failure, hasStatus := errors.AsType[*statusError](err); hasStatus && failure.Status == http.StatusNotFound {
-		c.gatewaysWithoutArchive.Store(gateway, true)
+		c.checks.gatewaysWithoutArchive.Store(gateway, true)
 		return nil
 	}
 	return cmp.Or(err, errors.New("it runs in archive mode"))

@@ -18,6 +18,12 @@ and a ranged one behind more than it can replace. Test: `TestOfflineSignNeedsACo
 **Invariant: once a gateway reports the account, a shop gets a payment only if a certified checkpoint shows it as cancellable.** An earlier version of that rule failed valid calls whose proof took 2.1 s, so the proof now has 6 s. With 8 s, a slow read left the call no time.
 Tests: `TestDistantSaleWithASlowAccountProofIsNotCharged`, `TestRangedSignSucceedsWithASlowAccountProof`. **Cost:** a request with a distant last epoch fails after 6 s instead of 2 s, and a valid one fails if no gateway proves the account by then.
 
+## Checkpoints without an account
+
+**Invariant: a shop gets no payment that a current certified header shows as over 288 epochs ahead.** A model reviewer noted that gateways can fail for an account and still serve checkpoints, so `Sign` then asks for the newest header too.
+The margin of 32 epochs covers a shop that has a later checkpoint. Both SDKs do this. Tests: `TestHeaderWithoutAnAccountShowsADistantLastEpoch` and `wallet_searches.test.js`.
+**Cost:** a header and its certificate, within the 2 s of the account proof. If no gateway answers the account read at all, the wallet counts as offline, and asks for none.
+
 ## What remains
 
 A signed payment is chargeable until a void reaches the validators. With a last epoch over 256 ahead, that is later than the next purchase. An offline wallet cannot detect such a request:
@@ -26,8 +32,6 @@ and a void that applies earlier would make the set of settled requests unbounded
 A shorter bound of the expiry for an unchecked request would only shorten the exposure, and would fail every offline purchase of a device whose clock is behind by more.
 A build that declined every `Sign` without such a checkpoint passed the test below. By that rule, a wallet signs nothing offline from about 9 minutes after its last account proof, so it was not kept.
 The wallet reports the payment as pending, never as cancelled. Expected failure: `TestOfflineSaleWithADistantLastEpochIsNotCharged`.
-
-**Left to try.** Gateways can report no account and still serve checkpoints. A certified header would then bound the epoch without the account. A reviewer named it.
 
 ## Earlier designs
 

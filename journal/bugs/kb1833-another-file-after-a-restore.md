@@ -19,7 +19,7 @@ The two about the lower bound hold too: it falls once, to the number of a certif
 | Case | Why |
 |---|---|
 | Other files spend exactly as many coins as were lost, and no gateway proves the refusal of the newest payment that the file has in memory with a reference | The account shows no difference, and no header shows a restore. The file would have to store a snapshot root and get a proof that it is an ancestor, which needs an accumulator in the header, or an archive's header of that number. Both are left to try, and the second needs a listed archive |
-| Only an archive proves that refusal, and it is [slower than the other gateways](kb2380-silent-gateway-delays-a-purchase.md) | Otherwise a silent gateway delays each such purchase by 1.5 s. `TestPurchaseWaitsForTheRefusalFromASlowArchive` is expected to fail |
+| Only an archive proves that refusal, and it is stopped, or over 1.5 s slower than the other gateways | A purchase must succeed beside a faulty gateway. It [waits for that time](kb2380-silent-gateway-delays-a-purchase.md): `TestPurchaseWaitsForTheRefusalFromASlowArchive` |
 | A gateway or a shop still holds the pending payment | The fix above leaves this case: once the gap is filled, the payment and its void are rivals, and either can win. Any later purchases fill that gap too. No wallet can prevent it: a signed payment is valid until its expiry, and only one of its coin can exclude it |
 
 **Tests.** `TestFileAsksAfterARestoreHasLostItsSpends` and `TestPendingPaymentIsNotPaidAgainAfterARestore` (in the traces). `TestFileAsksAfterAnotherHasRespentAllItsLostCoins` and `TestHeldPaymentIsNotPaidAgainAfterARestore` are expected to fail.

@@ -17,7 +17,7 @@ A ranged payment that has survived in the epoch of a lost one must be verified a
 
 **Invariant: a record is final only while no gateway proves its refusal.** Each account read also asks for the outcome of the newest paid record, which a restore loses first. Its verified refusal marks it as lost, and counts as a sign of another file.
 A file with such a sign asks for the outcome of each request that it repeats. Both SDKs do this.
-**Cost:** one more request beside each account read, and one for each repeat of such a file. Beside a silent gateway, a [purchase](kb2380-silent-gateway-delays-a-purchase.md) can take 0.3 s longer, and a repeat 1.5 s.
+**Cost:** one more request beside each account read, and one for each repeat of such a file. Beside a silent gateway, a [purchase](kb2380-silent-gateway-delays-a-purchase.md) or a repeat can take 1.5 s longer.
 Tests: `TestRepeatReportsNoPaymentWhoseCoinAnotherFileHasRespent`, `TestRefutedSaleIsPaidOnce` (in the traces) and `wallet_searches.test.js`.
 
 ## What remains

@@ -6,6 +6,6 @@
 
 **Fix.** Without a receipt or an earlier refund, the question has the whole timeout. Otherwise both run at once, and have half of it.
 
-**Cost.** Beside a silent gateway, the refund of an old sale waits for half of its timeout. An archive that is slower than that, or fails, still counts as absent. Otherwise one faulty gateway would stop every refund of an old sale.
+**Cost.** Beside a silent gateway, the refund of an old sale waits for half of its timeout. An archive that is slower than that, or fails, [declines the refund](kb2142-new-refund-of-a-lost-sale.md#an-archive-that-does-not-answer).
 
 **Tests.** `TestRefundWithoutAReceiptWaitsForASlowArchive` and `TestSlowArchiveRefutesTheReceiptOfALostSale`.
