@@ -77,7 +77,6 @@ type submission struct {
 	endsAt         claimSet
 	onGap          func() // unless it is nil, gets the first claim of a sequence gap
 	onDecline      func() // unless it is nil, gets the first decline
-	onArchiveWait  func() // unless it is nil, is called under the mutex when endTime is set
 	startTime      time.Time
 	sale           Sale
 	attempt        *failover.Attempt
