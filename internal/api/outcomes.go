@@ -99,6 +99,8 @@ type recentFinal struct {
 	epoch uint64
 	// finalTime is the time since outcomeTable.startedAt at which the rounds made the payment final here or at others, or 0 if they did not.
 	finalTime time.Duration
+	// decisionTime is the time of the decision here, or 0. Unlike the estimate finalTime, it is never early.
+	decisionTime time.Duration
 }
 
 // knownOutcome is an outcome with the ID of the first payment, if it is a duplicate.
@@ -142,8 +144,9 @@ func (t *outcomeTable) recordOutcome(outcome knownOutcome) {
 	defer t.mutex.Unlock()
 	switch outcome.Status {
 	case payment.StatusFinal:
-		earlier, _ := t.finals.getValue(outcome.ID)
-		t.finals.setValue(outcome.ID, recentFinal{epoch: outcome.Epoch, finalTime: earlier.finalTime})
+		final, _ := t.finals.getValue(outcome.ID)
+		final.epoch = outcome.Epoch
+		t.finals.setValue(outcome.ID, final)
 	case payment.StatusRefused, payment.StatusDuplicate:
 		t.refusals.setValue(outcome.ID, outcome)
 	default:
@@ -164,7 +167,7 @@ func (t *outcomeTable) recordFinals(block []finality.Finalized) {
 		t.finals.prefetchKey(&final.Payment.ID)
 	}
 	for _, final := range block {
-		t.finals.setValue(final.Payment.ID, recentFinal{epoch: final.Epoch, finalTime: cmp.Or(finalTime-final.Age, -1)})
+		t.finals.setValue(final.Payment.ID, recentFinal{epoch: final.Epoch, finalTime: cmp.Or(finalTime-final.Age, -1), decisionTime: finalTime})
 		t.wakeWaiters(knownOutcome{Outcome: newFinalOutcome(final.Payment.ID, final.Epoch)})
 	}
 }
@@ -211,6 +214,16 @@ func (t *outcomeTable) findAge(id payment.ID) (age time.Duration, isKnown bool) 
 	defer t.mutex.Unlock()
 	final, _ := t.finals.getValue(id)
 	return time.Since(t.startedAt) - final.finalTime, final.finalTime != 0
+}
+
+// FindDecisionAge returns the time since the rounds made a recent payment final at this validator, or 0.
+func (s *Server) FindDecisionAge(id payment.ID) time.Duration {
+	s.outcomes.mutex.Lock()
+	defer s.outcomes.mutex.Unlock()
+	if final, _ := s.outcomes.finals.getValue(id); final.decisionTime != 0 {
+		return time.Since(s.outcomes.startedAt) - final.decisionTime
+	}
+	return 0
 }
 
 // addWaiter subscribes to outcomes that are recorded later. The caller must call removeWaiter.

@@ -31,8 +31,11 @@ func (s *Server) buildResponse(reply *gateway.Reply, requestedAt time.Time) paym
 	if response.Status.IsPaid() && reply.Settlement.State != ledger.RequestUnsettled {
 		response.Sequence = new(reply.Settlement.Sequence)
 	}
-	if reply.IsNewOutcome && !s.wasFinalBefore(&response, requestedAt) {
+	if reply.IsNewOutcome && reply.AttestedAge == 0 && !s.wasFinalBefore(&response, requestedAt) {
 		return response
 	}
-	return s.addPaymentTime(response)
+	if response = s.addPaymentTime(response); !response.IsRepeat {
+		response.AgeMillis = max(response.AgeMillis, uint64(reply.AttestedAge.Milliseconds()))
+	}
+	return response
 }

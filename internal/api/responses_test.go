@@ -91,6 +91,27 @@ func TestOutcomeThatOthersHadBeforeTheSubmissionHasATime(t *testing.T) {
 	}
 }
 
+// KB1826.
+func TestResponseHasTheHigherOfTheAttestedAndTheEstimatedAge(t *testing.T) {
+	for _, test := range []struct {
+		estimatedAge, attestedAge time.Duration
+		expectedMillis            uint64
+	}{{0, 700 * time.Millisecond, 700}, {time.Second, 700 * time.Millisecond, 1000}, {0, 0, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(nil)
+			body, id := signPayment(0)
+			result := f.startRequest("POST", submitPath, body)
+			time.Sleep(400 * time.Millisecond)
+			f.PublishFinalized([]finality.Finalized{{Payment: &lane.Payment{ID: id}, Epoch: 1, Age: test.estimatedAge}})
+			f.answerSubmission(gateway.Reply{Outcome: newFinalOutcome(id, 1), IsNewOutcome: true, AttestedAge: test.attestedAge})
+			require.Equal(t, test.expectedMillis, decodeBody[payment.Response](t, <-result, http.StatusOK).AgeMillis)
+			time.Sleep(time.Second)
+			require.Equal(t, time.Second, f.FindDecisionAge(id), "an attestor states no estimate")
+			require.Zero(t, f.FindDecisionAge(payment.ID{1}))
+		})
+	}
+}
+
 // KB1506. Epoch 2 has opened 5 s ago, and its checkpoint is the first news of the payment.
 func TestPaymentOfAMissedCheckpointDatesFromTheSilence(t *testing.T) {
 	for silenceAge, expectedMillis := range map[time.Duration]uint64{0: 0, 3 * time.Second: 3000, time.Hour: 5000} {

@@ -57,6 +57,8 @@ type Config struct {
 	FindPayment func(epoch uint64, laneIndex, height, index int) *lane.Payment
 	// HoldsFinalEntries reports whether this validator provably holds every entry that was final anywhere at a time. If not, it requests that proof.
 	HoldsFinalEntries func(at time.Time) bool
+	// FindDecisionAge is nil, or returns at most the time since this validator has made a payment final.
+	FindDecisionAge func(payment.ID) time.Duration
 }
 
 // Attestor signs the outcomes that gateways ask for.
@@ -290,6 +292,7 @@ func (a *Attestor) SendOutcomes() {
 	for block := range slices.Chunk(groups, chooseMessagesPerRoot(a.config.Members.Parameters.FaultyCount)) {
 		signed := SignMessages(a.config.Members.NetworkID, a.config.Keyring, block)
 		for index := range signed {
+			signed[index].AgesMillis = a.listAges(signed[index].Outcomes)
 			a.config.Actions.SendAfterSync(signed[index].Encode(), recipients[:1:1]...)
 			recipients = recipients[1:]
 		}

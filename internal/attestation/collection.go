@@ -55,6 +55,7 @@ type receivedOutcome struct {
 // signedOutcomes is one message of an attestor.
 type signedOutcomes struct {
 	Message
+	receivedAt  time.Time
 	tree        merkle.Tree
 	signed      protocol.SignedDigest
 	isVerified  bool
@@ -65,6 +66,7 @@ type signedOutcomes struct {
 func newSignedOutcomes(signer protocol.ValidatorIndex, decoded *Message) *signedOutcomes {
 	source := &signedOutcomes{Message: *decoded, signed: protocol.SignedDigest{Signer: signer, Signature: decoded.Signature}}
 	source.Outcomes, source.SharedPath = slices.Clone(decoded.Outcomes), append(source.pathStorage[:0], decoded.SharedPath...)
+	source.AgesMillis = slices.Clone(decoded.AgesMillis)
 	return source
 }
 

@@ -36,6 +36,7 @@ type Collector struct {
 	// The following fields are scratch space.
 	answers    Answers
 	signatures []protocol.SignedDigest
+	ages       []time.Duration
 }
 
 // Subject describes the payment of a Collection.
@@ -58,7 +59,8 @@ type LocalOutcome struct {
 // Answers is a received message, whose signature is not verified yet.
 type Answers struct {
 	Message
-	attestor protocol.ValidatorIndex
+	attestor   protocol.ValidatorIndex
+	receivedAt time.Time
 	// retained is a copy for the collections. Most messages arrive after the threshold is met, and need none.
 	retained *signedOutcomes
 }
@@ -66,6 +68,7 @@ type Answers struct {
 func (a *Answers) retainOutcome(index int) receivedOutcome {
 	if a.retained == nil {
 		a.retained = newSignedOutcomes(a.attestor, &a.Message)
+		a.retained.receivedAt = a.receivedAt
 	}
 	return receivedOutcome{source: a.retained, leafIndex: int32(index), attestor: a.attestor}
 }
@@ -89,7 +92,7 @@ func (c *Collector) ReceiveMessage(now time.Time, from protocol.ValidatorIndex, 
 	if c.forgers.AdvanceTime(now); answers.decodeMessage(message) != nil || c.forgers.HasPeer(from) {
 		return nil
 	}
-	answers.attestor, answers.retained = from, nil
+	answers.attestor, answers.receivedAt, answers.retained = from, now, nil
 	for index := range answers.Outcomes {
 		c.selector.recordAnswer(now, from, &answers.Outcomes[index])
 	}

@@ -19,6 +19,7 @@ const (
 	maxSharedPathLength = 3
 	maxMessagesPerRoot  = 1 << maxSharedPathLength
 
+	// maxOutcomeSize includes the age, because an honest epoch takes at most 8 bytes.
 	maxOutcomeSize          = len(payment.ID{}) + 1 + binary.MaxVarintLen64
 	maxAttestationsOverhead = 4 + 32*maxSharedPathLength + len(payment.Signature{})
 )
@@ -31,6 +32,8 @@ type Message struct {
 	SharedPath  [][32]byte
 	SharedSides int
 	Signature   payment.Signature
+	// AgesMillis is empty, or holds for each outcome the time since the attestor has made the payment final, or 0. It is not signed.
+	AgesMillis []uint16
 }
 
 // outcomeLeafSize is the size of the input of payment.HashOutcome: a zero byte, the ID, the status and the epoch.
@@ -112,7 +115,11 @@ func (a *Message) Encode() []byte {
 	for _, node := range a.SharedPath {
 		message = append(message, node[:]...)
 	}
-	return append(message, a.Signature[:]...)
+	message = append(message, a.Signature[:]...)
+	for _, ageMillis := range a.AgesMillis {
+		message = binary.BigEndian.AppendUint16(message, ageMillis)
+	}
+	return message
 }
 
 // DecodeMessage is the inverse of Message.Encode. It does not verify the signature.
@@ -136,6 +143,13 @@ func (a *Message) decodeMessage(message []byte) error {
 		reader.ReadInto(a.SharedPath[index][:])
 	}
 	reader.ReadInto(a.Signature[:])
+	if a.AgesMillis = a.AgesMillis[:0]; reader.CountRemaining() > 0 {
+		for range a.Outcomes {
+			var encoded [2]byte
+			reader.ReadInto(encoded[:])
+			a.AgesMillis = append(a.AgesMillis, binary.BigEndian.Uint16(encoded[:]))
+		}
+	}
 	return reader.Finish()
 }
 

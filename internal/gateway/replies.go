@@ -12,9 +12,9 @@ import (
 )
 
 type request struct {
-	id       uint64
-	deadline time.Time
-	attested *attestation.Collection // nil if the terminal requests no attestations, else &storage
+	id                  uint64
+	startedAt, deadline time.Time
+	attested            *attestation.Collection // nil if the terminal requests no attestations, else &storage
 	// terminal is zero unless it accepts a batch certificate. It accepts the seed of seedEpoch, unless that is 0.
 	terminal  certifier.Terminal
 	seedEpoch uint64
@@ -40,7 +40,7 @@ func (g *Gateway) addRequest(now time.Time, tracked *trackedPayment, submission 
 		waiting = new(request)
 	}
 	waiting.id, waiting.deadline, waiting.isFollowUp = submission.RequestID, submission.Deadline, submission.IsFollowUp
-	waiting.isCancelled = submission.IsCancelled
+	waiting.startedAt, waiting.isCancelled = now, submission.IsCancelled
 	if len(submission.Attestors) > 0 {
 		waiting.storage, waiting.attested = attestation.NewCollection(submission.Attestors), &waiting.storage
 		waiting.terminal = certifier.Terminal{Attestors: submission.Attestors, Clock: submission.CertificateClock}
@@ -82,7 +82,11 @@ func (g *Gateway) answerRequest(now time.Time, tracked *trackedPayment, waiting 
 		reply.Outcome, reply.Settlement, reply.IsContested = tracked.outcome.Outcome, tracked.watch.Settlement, false
 		reply.IsForgotten, reply.IsNewOutcome = tracked.outcome.Status == payment.StatusPending, waiting.isOutcomeNew
 		if reply.BatchCertificate = tracked.buildCertificate(waiting); reply.BatchCertificate == nil && waiting.attested != nil && !reply.IsForgotten {
-			reply.Attestations, reply.Outcome.Epoch = g.collector.CompleteCollection(waiting.attested, reply.Outcome)
+			var isDisputed bool
+			reply.AttestedAge, isDisputed = g.collector.MeasureFinalAge(now, waiting.attested, now.Sub(waiting.startedAt))
+			if !isDisputed || waiting.isObservation || waiting.isDue(now) {
+				reply.Attestations, reply.Outcome.Epoch = g.collector.CompleteCollection(waiting.attested, reply.Outcome)
+			}
 			isComplete = reply.Attestations != nil
 		}
 	} else if waiting.isFollowUp {

@@ -48,7 +48,9 @@ type Reply struct {
 	Settlement ledger.Settlement
 	// IsNewOutcome means that the request has waited while this gateway forwarded the payment, so the outcome is not an earlier one.
 	IsNewOutcome bool
-	IsContested  bool
+	// AttestedAge is 0, or at most the time for which the payment has been final at an honest validator, if that was before the request.
+	AttestedAge time.Duration
+	IsContested bool
 	// IsBehindGap means that an earlier coin of the payer has no entry that can become final.
 	IsBehindGap bool
 	// IsInterim marks a reply that only reports a rival or a gap. The request stays open, and gets at most one for each.

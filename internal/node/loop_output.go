@@ -118,6 +118,11 @@ func (l *eventLoop) releaseDurableOutput() error {
 			for index := range held.finalized {
 				held.finalized[index].Age += holdDuration
 			}
+			for index := range held.replies {
+				if reply := &held.replies[index]; reply.AttestedAge > 0 {
+					reply.AttestedAge += holdDuration
+				}
+			}
 			l.host.publishOutcomes(held.replies, held.finalized)
 		}
 		for _, answer := range held.accounts {

@@ -27,6 +27,7 @@ const selfIndex, peerIndex = 0, 1
 // loopFixture runs an event loop, and is its Machine, its host and its log. It lists what it sees as events.
 type loopFixture struct {
 	finalAge    atomic.Int64 // of the last published payment
+	attestedAge atomic.Int64 // of the last published reply
 	t           *testing.T
 	received    chan []transport.Received
 	submissions chan gateway.Submission
@@ -138,8 +139,11 @@ func (f *loopFixture) sendMessages(messages []protocol.Message) {
 
 func (f *loopFixture) routeMessage(time.Time, transport.Received) bool { return true }
 func (f *loopFixture) handleApplied(time.Time, []*ledger.Transition)   { f.addEvent("applied") }
-func (f *loopFixture) publishOutcomes(_ []gateway.Reply, finalized []finality.Finalized) {
+func (f *loopFixture) publishOutcomes(replies []gateway.Reply, finalized []finality.Finalized) {
 	f.addEvent("outcomes")
+	for _, reply := range replies {
+		f.attestedAge.Store(int64(reply.AttestedAge))
+	}
 	for _, final := range finalized {
 		f.finalAge.Store(int64(final.Age))
 	}
@@ -202,6 +206,7 @@ func TestAgeOfAFinalPaymentIncludesItsWaitForTheLog(t *testing.T) {
 		f.runScript(func(output *replica.Output) {
 			output.AppendRecord(2, 1, []byte("decision"))
 			output.Finalized = append(output.Finalized, finality.Finalized{Age: time.Second})
+			output.Replies = append(output.Replies, gateway.Reply{AttestedAge: 2 * time.Second})
 		})
 		f.expectEvents()
 		time.Sleep(2 * time.Second)
@@ -209,6 +214,9 @@ func TestAgeOfAFinalPaymentIncludesItsWaitForTheLog(t *testing.T) {
 		synctest.Wait()
 		if age := time.Duration(f.finalAge.Load()); age != 3*time.Second {
 			t.Errorf("the age is %v, expected 3s", age)
+		}
+		if age := time.Duration(f.attestedAge.Load()); age != 4*time.Second {
+			t.Errorf("the attested age is %v, expected 4s", age)
 		}
 	})
 }

@@ -193,6 +193,7 @@ func (s *session) newMachine(recovery *storage.Recovery, missingVoteEpoch uint64
 		FollowsStateSync:  n.hasRunStateSync,
 		IsArchive:         n.archive != nil,
 		GetArchivedNumber: n.getArchivedNumber,
+		FindDecisionAge:   n.server.FindDecisionAge,
 		Records:           recovery.Records,
 	}
 	if n.guard != nil {

@@ -15,6 +15,7 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/payment"
 )
 
 // Timing holds the intervals of a validator. They affect speed and load, never safety.
@@ -96,6 +97,8 @@ type Config struct {
 	Egress *egress.Scheduler
 	// Preference is the rule for rivals. A share of zero selects that of snow.GetDefaultPreference.
 	Preference snow.PreferenceRule
+	// FindDecisionAge is attestation.Config.FindDecisionAge. The host has the times, because it publishes Output.Finalized.
+	FindDecisionAge func(payment.ID) time.Duration
 	// MaxMessageBytes is the size of the largest message that fits one datagram.
 	MaxMessageBytes int
 	// Seed is fresh randomness for each start.

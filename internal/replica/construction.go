@@ -118,7 +118,7 @@ func (r *Replica) composePackages(now time.Time) {
 	r.attestor = attestation.NewAttestor(attestation.Config{
 		Members: r.members, Keyring: config.Keyring, Actions: actions, Watcher: r.watcher, MaxMessageBytes: config.MaxMessageBytes,
 		GetHeader: config.Ledger.GetHeader, GetPayer: r.tracker.GetPayer, IsSettled: r.tracker.IsSettled, FindPayment: r.voter.FindPayment,
-		HoldsFinalEntries: func(at time.Time) bool { return r.reads.HoldsFinalEntries(at) },
+		HoldsFinalEntries: func(at time.Time) bool { return r.reads.HoldsFinalEntries(at) }, FindDecisionAge: config.FindDecisionAge,
 	})
 	r.spendProofs = attestation.NewSpendProofVerifier(r.attestor, config.Membership.GetConfiguration)
 	hasSampleRoute := broadcast.UsesSamples(len(members.Validators), members.Parameters.SampleSize, members.LaneCount)

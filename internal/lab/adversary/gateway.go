@@ -69,12 +69,14 @@ func (l *Liar) releaseStalled(now time.Time) {
 
 // forgeAttestations sends nothing, the opposite outcomes, or the true ones with an invalid signature, by rank.
 func (l *Liar) forgeAttestations(message protocol.Message) {
-	if l.rank%2 == 1 {
-		l.sendCorrupted(message)
-		return
-	}
 	decoded, err := attestation.DecodeMessage(message.Payload)
 	if err != nil || l.rank%4 == 0 {
+		return
+	}
+	if l.rank%2 == 1 {
+		decoded.AgesMillis = nil // The signature must be the last field.
+		message.Payload = decoded.Encode()
+		l.sendCorrupted(message)
 		return
 	}
 	outcomes := decoded.Outcomes
