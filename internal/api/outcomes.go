@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"hash/maphash"
+	"slices"
 	"sync"
 	"time"
 
@@ -93,6 +94,8 @@ type outcomeTable struct {
 	// refusals also holds duplicates, and with StatusPending the payments whose outcome is past retention.
 	refusals recentMap[knownOutcome]
 	waiters  map[payment.ID]*outcomeWaiters
+	// delayed holds the time since startedAt from which others can have made a payment final that the rounds cannot here.
+	delayed recentMap[time.Duration]
 }
 
 type recentFinal struct {
@@ -134,6 +137,7 @@ func newOutcomeTable() *outcomeTable {
 		startedAt: time.Now(),
 		finals:    newRecentMap[recentFinal](maxRecentFinals),
 		refusals:  newRecentMap[knownOutcome](maxRecentRefusals),
+		delayed:   newRecentMap[time.Duration](maxRecentFinals),
 		waiters:   map[payment.ID]*outcomeWaiters{},
 	}
 }
@@ -196,6 +200,7 @@ func (t *outcomeTable) dropOldFinals(checkpoint uint64) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.finals.dropOlderHalf()
+		t.delayed.dropOlderHalf()
 	}
 }
 
@@ -214,6 +219,29 @@ func (t *outcomeTable) findAge(id payment.ID) (age time.Duration, isKnown bool) 
 	defer t.mutex.Unlock()
 	final, _ := t.finals.getValue(id)
 	return time.Since(t.startedAt) - final.finalTime, final.finalTime != 0
+}
+
+// PublishDelayed takes the payments that others can make final now, and this validator only after a checkpoint.
+func (s *Server) PublishDelayed(ids []payment.ID) {
+	for block := range slices.Chunk(ids, finalBlockLength) {
+		s.outcomes.mutex.Lock()
+		for _, id := range block {
+			if _, isKnown := s.outcomes.delayed.getValue(id); !isKnown {
+				s.outcomes.delayed.setValue(id, time.Since(s.outcomes.startedAt))
+			}
+		}
+		s.outcomes.mutex.Unlock()
+	}
+}
+
+// findDelayedAge returns the time since PublishDelayed got a payment, or 0.
+func (t *outcomeTable) findDelayedAge(id payment.ID) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if delayedTime, isKnown := t.delayed.getValue(id); isKnown {
+		return time.Since(t.startedAt) - delayedTime
+	}
+	return 0
 }
 
 // FindDecisionAge returns the time since the rounds made a recent payment final at this validator, or 0.

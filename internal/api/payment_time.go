@@ -58,6 +58,8 @@ func getPaidID(response *payment.Response) payment.ID {
 func (s *Server) wasFinalBefore(response *payment.Response, requestedAt time.Time) bool {
 	if !response.Status.IsPaid() {
 		return false
+	} else if s.outcomes.findDelayedAge(getPaidID(response)) > time.Since(requestedAt) {
+		return true
 	} else if age, isRecent := s.outcomes.findAge(getPaidID(response)); isRecent {
 		return age > time.Since(requestedAt)
 	}
@@ -85,6 +87,7 @@ func (s *Server) addPaymentTime(response payment.Response) payment.Response {
 		}
 		age, _ = s.estimateAge(header)
 	}
+	age = max(age, s.outcomes.findDelayedAge(getPaidID(&response)))
 	if response.AgeMillis = uint64(max(age.Milliseconds(), 0)); !response.FinalAt.IsZero() {
 		response.AgeMillis = max(response.AgeMillis, 1) // Without an age, a client compares FinalAt with its own clock.
 	}

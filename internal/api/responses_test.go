@@ -112,6 +112,34 @@ func TestResponseHasTheHigherOfTheAttestedAndTheEstimatedAge(t *testing.T) {
 	}
 }
 
+// KB2400. The checkpoint applies the payment, or makes it final in the next epoch.
+func TestPaymentThatAnOpposedEntryDelaysIsARepeatOnlyForALaterRequest(t *testing.T) {
+	for _, isApplied := range []bool{true, false} {
+		for isRequestLater, expectedMillis := range map[bool]uint64{true: 1500, false: 0} {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(nil)
+				body, id := signPayment(0)
+				if isRequestLater {
+					time.Sleep(time.Second)
+					f.PublishDelayed([]payment.ID{id})
+					time.Sleep(time.Second)
+				}
+				result := f.startRequest("POST", submitPath, body)
+				time.Sleep(100 * time.Millisecond)
+				f.PublishDelayed([]payment.ID{id})
+				time.Sleep(400 * time.Millisecond)
+				if f.PublishApplied(&ledger.Transition{Header: &ledger.Header{Number: 2}}); isApplied {
+					f.storedEpoch[id] = 2
+				} else {
+					f.PublishFinalized([]finality.Finalized{{Payment: &lane.Payment{ID: id}, Epoch: 3}})
+				}
+				f.answerSubmission(gateway.Reply{Outcome: newFinalOutcome(id, 3), IsNewOutcome: true})
+				require.Equal(t, expectedMillis, decodeBody[payment.Response](t, <-result, http.StatusOK).AgeMillis)
+			})
+		}
+	}
+}
+
 // KB1506. Epoch 2 has opened 5 s ago, and its checkpoint is the first news of the payment.
 func TestPaymentOfAMissedCheckpointDatesFromTheSilence(t *testing.T) {
 	for silenceAge, expectedMillis := range map[time.Duration]uint64{0: 0, 3 * time.Second: 3000, time.Hour: 5000} {

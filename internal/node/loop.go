@@ -15,6 +15,7 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/transport"
+	"voltra.dev/voltra/payment"
 )
 
 // Limits on the input of one iteration. They bound the delay of the next tick and of the output.
@@ -39,7 +40,7 @@ type loopHost interface {
 	// handleApplied runs before the jobs of the same output start.
 	handleApplied(now time.Time, applied []*ledger.Transition)
 	publishOutcomes([]gateway.Reply, []finality.Finalized)
-	publishBatches([]*lane.Batch)
+	publishBatches(batches []*lane.Batch, delayed []payment.ID)
 	// takeRequestLoad is httplimit.Limiter.TakeLoad.
 	takeRequestLoad() admission.HostLoad
 	publishStatus(now time.Time, status replica.Status)

@@ -60,7 +60,7 @@ func (l *eventLoop) dispatchOutput() error {
 		l.accounts = nil
 	}
 	l.sendMessages(output.Messages)
-	l.host.publishBatches(output.Batches)
+	l.host.publishBatches(output.Batches, output.Delayed)
 	if applied := output.Applied; len(applied) > 0 {
 		l.wal.dropRecordsThrough(applied[len(applied)-1].Header.Number)
 		l.host.handleApplied(time.Now(), slices.Clone(applied))

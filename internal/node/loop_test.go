@@ -148,15 +148,15 @@ func (f *loopFixture) publishOutcomes(replies []gateway.Reply, finalized []final
 		f.finalAge.Store(int64(final.Age))
 	}
 }
-func (f *loopFixture) publishBatches([]*lane.Batch)            {}
-func (f *loopFixture) takeRequestLoad() admission.HostLoad     { return admission.HostLoad{} }
-func (f *loopFixture) SetHostLoad(admission.HostLoad)          {}
-func (f *loopFixture) publishStatus(time.Time, replica.Status) {}
-func (f *loopFixture) checkSuspend() bool                      { return f.wasSuspended.Swap(false) }
-func (f *loopFixture) HandleSuspend()                          { f.addEvent("suspend") }
-func (f *loopFixture) AppendRecords([]protocol.Record) error   { return nil }
-func (f *loopFixture) SyncRecords() error                      { return <-f.syncResults }
-func (f *loopFixture) DropRecordsThrough(uint64) error         { return nil }
+func (f *loopFixture) publishBatches([]*lane.Batch, []payment.ID) {}
+func (f *loopFixture) takeRequestLoad() admission.HostLoad        { return admission.HostLoad{} }
+func (f *loopFixture) SetHostLoad(admission.HostLoad)             {}
+func (f *loopFixture) publishStatus(time.Time, replica.Status)    {}
+func (f *loopFixture) checkSuspend() bool                         { return f.wasSuspended.Swap(false) }
+func (f *loopFixture) HandleSuspend()                             { f.addEvent("suspend") }
+func (f *loopFixture) AppendRecords([]protocol.Record) error      { return nil }
+func (f *loopFixture) SyncRecords() error                         { return <-f.syncResults }
+func (f *loopFixture) DropRecordsThrough(uint64) error            { return nil }
 
 func castVote(name string) func(*replica.Output) {
 	return func(output *replica.Output) {

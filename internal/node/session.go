@@ -26,6 +26,7 @@ import (
 	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/internal/transport"
 	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
 )
 
 // session is one opening of the store, with the replica that runs on it. It implements loopHost.
@@ -295,8 +296,9 @@ func (s *session) publishOutcomes(replies []gateway.Reply, finalized []finality.
 	})
 }
 
-func (s *session) publishBatches(batches []*lane.Batch) {
+func (s *session) publishBatches(batches []*lane.Batch, delayed []payment.ID) {
 	server := s.node.server
+	server.PublishDelayed(delayed)
 	if server.PublishBatches(batches); len(batches) > 0 && server.HasSaleWaits() {
 		copied := slices.Clone(batches)
 		s.publisher.addTask(func() { server.MatchBatches(copied) })

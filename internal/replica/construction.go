@@ -87,17 +87,20 @@ func (r *Replica) composePackages(now time.Time) {
 	if members.ProtocolVersion >= wire.Version10 {
 		r.voidGuard.EnableMargin(&members.Parameters)
 	}
+	r.opposedAccounts = opposedAccounts{}
 	replayGuard := finality.NewReplayGuard(r.tracker)
 	r.voter = snow.NewVoter(snow.Config{
 		Parameters: &members.Parameters, LaneCount: members.LaneCount, Preference: config.Preference,
-		GetSample: r.leases.GetSample, IsSpent: r.tracker.IsSpent, OnDecided: r.tracker.AddDecided,
+		GetSample: r.leases.GetSample, IsSpent: r.tracker.IsSpent, OnDecided: r.handleDecided,
 		PrefetchPayers: r.tracker.PrefetchPayers, PrefetchDecided: func(epoch uint64, payments []lane.Payment) {
 			r.tracker.PrefetchDecided(epoch, payments)
 			r.watcher.PrefetchFinal(payments)
 		},
 		ListOpposed: func(batch *lane.Batch) (opposed, suspended []int) {
 			opposed = append(r.voidGuard.AddBatch(batch, r.isVoting()), r.listExpiredEntries(batch)...)
-			return replayGuard.AddBatch(batch, opposed)
+			opposed, suspended = replayGuard.AddBatch(batch, opposed)
+			r.recordOpposed(batch, opposed)
+			return opposed, suspended
 		},
 		ResumeEntry:     replayGuard.ResumeEntry,
 		OmitsClaims:     r.omitsClaims,

@@ -119,6 +119,8 @@ type testNetwork struct {
 	replies  []gateway.Reply
 	// onFinalized, if set, sees every final payment in the output of a validator.
 	onFinalized func(index int, final finality.Finalized)
+	// onDelayed, if set, sees each Output.Delayed.
+	onDelayed func(index int, ids []payment.ID)
 	// isLost, if set, sees every message and drops those for which it returns true.
 	isLost     func(delivery) bool
 	startCount byte
@@ -229,6 +231,9 @@ func (n *testNetwork) drainOutput(index int) {
 		disk.records, n.replies = append(disk.records, output.Records...), append(n.replies, output.Replies...)
 		if len(output.SyncedMessages)+len(output.Replies)+len(output.Finalized) > 0 {
 			disk.syncedCount = len(disk.records)
+		}
+		if n.onDelayed != nil {
+			n.onDelayed(index, output.Delayed)
 		}
 		for _, final := range output.Finalized {
 			if n.onFinalized != nil {

@@ -47,6 +47,8 @@ type Output struct {
 	Finalized []finality.Finalized
 	// Batches holds the verified batches whose rounds have just started.
 	Batches []*lane.Batch
+	// Delayed names the payments that others can make final now, and this validator only after a checkpoint.
+	Delayed []payment.ID
 	// Applied holds the checkpoints just committed. The log can drop the records of their epochs.
 	Applied []*ledger.Transition
 	// NextTick, unless it is zero, replaces the time of the next Tick. An idle replica skips ticks that way.
@@ -68,7 +70,7 @@ func (o *Output) moveTo(taken *Output) {
 			SyncedMessages: resetSlice(taken.SyncedMessages), Jobs: resetSlice(taken.Jobs),
 		},
 		Replies: resetSlice(taken.Replies), Finalized: resetSlice(taken.Finalized), Applied: resetSlice(taken.Applied),
-		Batches: resetSlice(taken.Batches),
+		Batches: resetSlice(taken.Batches), Delayed: resetSlice(taken.Delayed),
 	}, *o
 }
 
@@ -78,6 +80,7 @@ func (o *Output) appendOutput(other *Output) {
 	o.Records, o.Jobs = append(o.Records, other.Records...), append(o.Jobs, other.Jobs...)
 	o.Replies, o.Finalized = append(o.Replies, other.Replies...), append(o.Finalized, other.Finalized...)
 	o.Batches, o.Applied = append(o.Batches, other.Batches...), append(o.Applied, other.Applied...)
+	o.Delayed = append(o.Delayed, other.Delayed...)
 	o.NextTick, o.NeedsSnapshot = cmp.Or(other.NextTick, o.NextTick), o.NeedsSnapshot || other.NeedsSnapshot
 	o.Veto, o.Fatal = cmp.Or(o.Veto, other.Veto), cmp.Or(o.Fatal, other.Fatal)
 }

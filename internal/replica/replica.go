@@ -88,6 +88,8 @@ type Replica struct {
 	idle        idleState
 	returns     returnState
 
+	opposedAccounts opposedAccounts
+
 	networkClock *networktime.Clock
 	steadyClock  *networktime.SteadyClock
 	outageVoids  outageVoidState

@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/finality"
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/payment"
+)
+
+const opposingLinkDelay = 150 * time.Millisecond
+
+// opposingNetwork has a validator that has received the first payment of wallet 1 just after its expiry.
+type opposingNetwork struct {
+	*testNetwork
+	opposingIndex int
+	expired       *lane.Payment
+	finalTimes    map[payment.ID]map[int]time.Time
+	delayedTimes  map[payment.ID]time.Time
+}
+
+func startOpposingNetwork(t *testing.T) *opposingNetwork {
+	n := &opposingNetwork{testNetwork: startTestNetwork(t, 5, 3), finalTimes: map[payment.ID]map[int]time.Time{}, delayedTimes: map[payment.ID]time.Time{}}
+	for n.opposingIndex = 4; slices.Contains(n.replicas[0].getOpenEpoch().GetBatchers(), uint16(n.opposingIndex)); {
+		n.opposingIndex--
+	}
+	n.onFinalized = func(index int, final finality.Finalized) { recordFinalTime(n.finalTimes, index, n.now, final) }
+	n.onDelayed = func(index int, ids []payment.ID) {
+		for _, id := range ids {
+			require.Equal(t, n.opposingIndex, index)
+			n.delayedTimes[id] = n.now
+		}
+	}
+	expiry := n.now.Add(2 * testTiming.Tick).Truncate(time.Second).Add(time.Second)
+	n.runFor(expiry.Sub(n.now) - 2*testTiming.Tick)
+	var queued []delivery
+	n.isLost = func(next delivery) bool {
+		if int(next.to) == n.opposingIndex && next.from != next.to {
+			queued = append(queued, next)
+		}
+		return int(next.to) == n.opposingIndex && next.from != next.to
+	}
+	n.expired = n.submitTransfer(1, 0, 2, expiry)
+	n.runFor(opposingLinkDelay)
+	n.isLost, n.queue = nil, queued
+	n.deliverMessages()
+	n.waitUntilFinal(0, n.expired)
+	return n
+}
+
+func (n *opposingNetwork) submitTransfer(payer, sequence, payee uint64, expiry time.Time) *lane.Payment {
+	signed, _ := payment.NewKey(genesis.DeriveTestWalletSeed(payer)).Sign(n.genesis.NetworkID, payment.Payment{
+		Sequence: sequence, Payee: payment.NewKey(genesis.DeriveTestWalletSeed(payee)).GetAddress(), Amount: 1, ExpiresAt: uint64(expiry.Unix()),
+	})
+	spend := lane.NewPayment(n.genesis.NetworkID, &signed)
+	n.submitPayment(0, &spend)
+	return &spend
+}
+
+func (n *opposingNetwork) finalizeTransfer(payer, sequence, payee uint64) *lane.Payment {
+	spend := n.submitTransfer(payer, sequence, payee, n.now.Add(time.Minute))
+	n.waitUntilFinal(0, spend)
+	n.runTick()
+	return spend
+}
+
+// KB2400, KB2401. Wallet 3 can need the credit of the successor. Wallet 4 depends on neither payment.
+func TestOpposedPaymentAndItsDependentsAreDatedBeforeTheirCheckpoint(t *testing.T) {
+	n := startOpposingNetwork(t)
+	expectedIDs := []payment.ID{n.expired.ID, n.finalizeTransfer(1, 1, 3).ID, n.finalizeTransfer(3, 0, 5).ID}
+	n.finalizeTransfer(4, 0, 6)
+	require.ElementsMatch(t, expectedIDs, slices.Collect(maps.Keys(n.delayedTimes)))
+	for _, id := range expectedIDs {
+		require.False(t, n.delayedTimes[id].After(n.finalTimes[id][0].Add(opposingLinkDelay)), "%v after validator 0", n.delayedTimes[id].Sub(n.finalTimes[id][0]))
+	}
+
+	n.waitForCheckpoint(n.opposingIndex, n.replicas[0].header.Number+2)
+	require.NotContains(t, n.delayedTimes, n.finalizeTransfer(1, 2, 3).ID)
+	require.Empty(t, n.replicas[n.opposingIndex].opposedAccounts)
+}
+
+func TestSuccessorOfAnOpposedPaymentNeedsNoCheckpoint(t *testing.T) {
+	if !knownbug.ExpectFailure(t, "KB2400", "the successor is not final") {
+		n := startOpposingNetwork(t)
+		successor := n.finalizeTransfer(1, 1, 3)
+		n.runFor(300 * time.Millisecond)
+		require.Contains(t, n.finalTimes[successor.ID], n.opposingIndex, "the successor is not final")
+	}
+}
