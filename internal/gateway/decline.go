@@ -69,5 +69,5 @@ func (g *Gateway) needsDecline(now time.Time, tracked *trackedPayment) bool {
 		now = now.Add(-maxBlockedTime)
 	}
 	return g.config.Tracker.IsUnpayable(candidate) || g.checkAuthority(candidate) == DeclineWrongSigner ||
-		lane.IsExpired(candidate.ExpiresAt, uint64(now.UnixMilli())) && g.isExpired(now, candidate)
+		lane.IsExpired(candidate.ExpiresAt, g.config.ReadClockMillis(now)) && g.isExpired(now, candidate)
 }

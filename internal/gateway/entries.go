@@ -69,9 +69,9 @@ func (g *Gateway) getOpenRules() lane.Rules {
 	}
 }
 
-// isExpired reports whether a payment has expired for the open epoch or by the local clock.
+// isExpired reports whether a payment has expired for the open epoch or by the network clock.
 func (g *Gateway) isExpired(now time.Time, candidate *lane.Payment) bool {
-	return ledger.IsExpiredByClock(g.config.Ledger, g.config.Members.ProtocolVersion, candidate, uint64(now.UnixMilli())) ||
+	return ledger.IsExpiredByClock(g.config.Ledger, g.config.Members.ProtocolVersion, candidate, g.config.ReadClockMillis(now)) ||
 		errors.Is(g.checkEntry(candidate), lane.ErrExpired)
 }
 

@@ -32,6 +32,7 @@ func newFixture(t *testing.T) *fixture {
 		Voter: f.Voter, Tracker: f.Tracker, Watcher: f.Watcher, Activity: &payerchain.Activity{},
 	}
 	config.IsAccountCurrent = func(_ time.Time, address payment.Address) bool { return address != f.outdatedAddress }
+	config.ReadClockMillis = func(now time.Time) uint64 { return uint64(now.UnixMilli()) }
 	f.OnEntry = config.Activity.RecordEntry
 	f.startGateway(config)
 	return f

@@ -47,6 +47,8 @@ type Config struct {
 	Certifier *certifier.Certifier
 	// IsAccountCurrent reports whether the Tracker has every payment of an account that was final well before requestedAt.
 	IsAccountCurrent func(requestedAt time.Time, address payment.Address) bool
+	// ReadClockMillis returns the Unix time of the network clock (R11).
+	ReadClockMillis func(now time.Time) uint64
 }
 
 // Gateway tracks the payments that terminals have submitted to this validator.

@@ -115,7 +115,7 @@ func (r *Replica) composePackages(now time.Time) {
 	shared := gateway.Config{
 		Activity: &payerchain.Activity{}, Certifier: r.certifier,
 		Members: members, Self: config.Self, Keyring: config.Keyring, Actions: actions, Ledger: config.Ledger,
-		Voter: r.voter, Tracker: r.tracker, Watcher: r.watcher, IsAccountCurrent: r.IsAccountCurrent,
+		Voter: r.voter, Tracker: r.tracker, Watcher: r.watcher, IsAccountCurrent: r.IsAccountCurrent, ReadClockMillis: r.networkClock.ReadMillis,
 	}
 	r.gateway = gateway.New(shared, func(reply gateway.Reply) { r.output.Replies = append(r.output.Replies, reply) })
 	r.attestor = attestation.NewAttestor(attestation.Config{
