@@ -29,5 +29,5 @@ Go also counted the age from the end of its verification, so a slow receipt hid 
 ## What remains
 
 A gateway that hears nothing gets the same messages whether the payment became final just before a call or because of it, so either answer is wrong in one run. It marks both after 0.6 s, and neither before:
-an idle validator's statuses are up to 450 ms apart, so a shorter limit would mark new payments in a healthy network. Only other validators know the time. A begun sale needs none.
+an idle validator's statuses are up to 450 ms apart, so a shorter limit would mark new payments in a healthy network. Only other validators know the time. Their [attested ages](kb1826-loss-omits-repeat.md#attested-ages) now supply the missing marks of a short cut for most submissions, and an attempt to remove the false marks with them has failed. A begun sale needs no time.
 Expected to fail: `TestNewPaymentDuringACutIsNotDatedBeforeItsSubmission` and `TestPaymentThatBecameFinalDuringAShortCutIsDatedBeforeALaterSubmission`.

@@ -38,15 +38,39 @@ Five replicas in virtual time, 12 seeds of 80 payments by 7 payers, with a secon
 | 30% everywhere | 0, 0 of 507 | 1, 1 of 453 |
 | 10% everywhere | 0, 0 of 513 | 0, 0 of 447 |
 
+## Attested ages
+
+From wire version 10 on and up to 128 validators, an attestor states how long ago it has decided each payment (`attestation/final_age.go`). It gives no estimate, so a delay can only make that time later.
+The gateway takes the earliest time that f+1 other attestors state, if that precedes its own.
+
+- **The faulty fifth marks no new payment,** because one of those is honest.
+- **It moves the time of a repeat by at most 200 ms** beyond that of an honest attestor. If it could move it further, the reply waits for more attestors: at most for 2f+1, or until the request's deadline. So a liar delays a reply as a silent attestor does.
+
+Five validator processes, with links of 40 ms, repeated faults at one gateway for 30 s, and about 600 second submissions there in each run:
+
+| Fault | Time to the second submission | Missing marks: before, after, beside a validator that states every age as 0 |
+|---|---|---|
+| 70% inbound loss for 4 s | 0.7 s | 15, 0, not run |
+| The same | 0.3 s | 44, 0, 1 |
+| An inbound cut of 0.45 s | 0.1 s | 113, 0, 1 |
+| Pauses of 1 to 5 s | 0.7 s | 14, 0, not run |
+
+The two misses were not traced. A build that used only the attested ages marked none of 2,278 new payments under that loss, beside a validator that stated every age as a minute.
+A message has ages only if one is not 0, and each attestation costs a lookup in the table of recent payments. Throughput was not measured.
+
+**Failed attempt** against the false marks of [KB1506](kb1506-missing-repeat.md). A payment counted as new if all attestors stated a time after the request. With 70% loss, that marked none of 239 new payments instead of 136 of 244.
+But an answer that is delayed states a late time too. With an inbound delay of 1.2 s, all 91 repeats then lacked the mark, instead of none of 102.
+
 ## What remains
 
-With 70% loss, marks are still missing. The likely cause is that enough refreshes arrive to hide the loss, so that a checkpoint dates its payments by its arrival.
+The attested ages do not cover a wait for a sale, a submission without attestors, wire version 9, or a network of over 128 validators, whose batch certificates have no ages. Nor do they correct a delay: with an inbound delay of 0.5 s, 271 of 272 submissions after 0.1 s lacked the mark.
+
+Without them, marks are still missing with 70% loss. The likely cause is that enough refreshes arrive to hide the loss, so that a checkpoint dates its payments by its arrival.
 A cut across the end of an epoch, after which real processes had [missed 11 of 11,489 marks](kb1980-second-entry-after-a-cut.md), missed none of 183 in virtual time, also before this fix. So it is not known whether the fix covers that.
 
 **Failed attempts.** A build dated every decision at most 0.6 s after the covered time. No mark was missing in ten runs. But it marked 30 of 504 new payments with 30% loss everywhere,
 9 of 132 around a pause, and 12 of 101 around a cut of all links, and so failed `TestNewPaymentIsNotDatedBeforeItsSubmission`. Another gave a payment the earliest time of all its entries, and as many marks were missing.
-A full fix needs the time of the decision from other validators, for example with their attestations. That is a new message, and was not built.
 
 A model tester measured the cost of the last rule with loss on all links of 8 validators. At 30%, it marks 3.9% of the new payments instead of 1.3%, and at 20%, 11 of about 4,150 instead of 1. Without it, 5 marks were missing, so it stays.
 
-**Tests:** `TestPaymentOfALateBatchIsNotDatedByItsArrival`, `TestCheckpointUnderHeavyLossCountsAsMissed`, `TestSecondEntryDatesNoPaymentLater`, `TestPaymentThatWaitsForACheckpointIsNotDatedByIt` and `TestSecondEntryAfterACutAcrossAnEpochDatesNoPaymentLater`. `TestUndetectedLossDatesNoPaymentLater` is expected to fail.
+**Tests:** `TestPaymentOfALateBatchIsNotDatedByItsArrival`, `TestCheckpointUnderHeavyLossCountsAsMissed`, `TestSecondEntryDatesNoPaymentLater`, `TestPaymentThatWaitsForACheckpointIsNotDatedByIt` and `TestSecondEntryAfterACutAcrossAnEpochDatesNoPaymentLater`. The attested ages have `replica/attested_age_test.go`, with four mutations, and `TestResponseHasTheHigherOfTheAttestedAndTheEstimatedAge`. `TestUndetectedLossDatesNoPaymentLater` is expected to fail.
