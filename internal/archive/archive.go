@@ -16,6 +16,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -33,6 +34,7 @@ import (
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/internal/storage/changefile"
+	"voltra.dev/voltra/internal/storage/disk"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -171,6 +173,9 @@ func (a *Archive) openDirectory() error {
 	if err != nil {
 		return err
 	}
+	if err := a.syncFiles(); err != nil {
+		return err
+	}
 	a.isReadOnly.Store(a.isDiskFull() && hasDatabase)
 	if err := a.openDatabase(a.isReadOnly.Load()); err != nil {
 		return err
@@ -197,6 +202,16 @@ func (a *Archive) openDirectory() error {
 	}
 	a.view.Store(opened)
 	a.isOpen.Store(true)
+	return nil
+}
+
+// syncFiles makes the files durable, which an operator can just have copied. No later commit is usable without them.
+func (a *Archive) syncFiles() error {
+	for _, directory := range []string{a.options.Directory, a.files.PathJoin(a.options.Directory, disk.ChangeDirectoryName)} {
+		if err := disk.SyncFiles(a.files, directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
 	return nil
 }
 

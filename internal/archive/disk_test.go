@@ -150,3 +150,19 @@ func TestFailedStatfsDoesNotStopTheArchive(t *testing.T) {
 	archive.archiveThrough(t, 5)
 	archive.requireComplete(t, 4)
 }
+
+// KB2440
+func TestPowerLossAfterAStartOnAnUnsyncedArchiveLosesNothing(t *testing.T) {
+	chain, original, moved := newSmallChain(t, 8), vfs.NewMem(), vfs.NewCrashableMem()
+	for _, last := range []uint64{3, 5} {
+		first := openArchive(t, chain, original, "/archive")
+		first.archiveThrough(t, last)
+		first.close()
+	}
+	storagetest.CopyWithoutSync(t, original, moved, "/archive")
+	running := openArchive(t, chain, moved, "/archive")
+	running.archiveThrough(t, 7)
+	restarted := openArchive(t, chain, storagetest.CloneFiles(moved, 0, 0), "/archive")
+	restarted.archiveThrough(t, 8)
+	restarted.requireComplete(t, 7)
+}

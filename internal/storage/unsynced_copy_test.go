@@ -13,25 +13,6 @@ import (
 	"voltra.dev/voltra/internal/storage/storagetest"
 )
 
-// copyWithoutSync copies the tree at path as cp does.
-func copyWithoutSync(t *testing.T, source, target vfs.FS, path string) {
-	info, err := source.Stat(path)
-	require.NoError(t, err)
-	if !info.IsDir() {
-		content, err := disk.ReadFile(source, path, 1<<30)
-		require.NoError(t, err)
-		file, err := target.Create(path, vfs.WriteCategoryUnspecified)
-		require.NoError(t, err)
-		_, err = file.Write(content)
-		require.NoError(t, errors.Join(err, file.Close()))
-		return
-	}
-	require.NoError(t, disk.CreateDirectory(target, path))
-	for _, child := range storagetest.ListFiles(t, source, path) {
-		copyWithoutSync(t, source, target, child)
-	}
-}
-
 // KB2305
 func TestPowerLossAfterAStartOnAnUnsyncedCopyLosesNothing(t *testing.T) {
 	chain, original, copied := newSmallChain(t), storagetest.NewFormattedFiles(t), vfs.NewCrashableMem()
@@ -41,7 +22,7 @@ func TestPowerLossAfterAStartOnAnUnsyncedCopyLosesNothing(t *testing.T) {
 	require.NoError(t, store.Close())
 	changePath := original.PathJoin(storagetest.Directory, changefile.DirectoryName, "1.change")
 	require.NoError(t, errors.Join(disk.CreateDirectory(original, original.PathDir(changePath)), disk.WriteFile(original, changePath, []byte("change"))))
-	copyWithoutSync(t, original, copied, storagetest.Directory)
+	storagetest.CopyWithoutSync(t, original, copied, storagetest.Directory)
 
 	store, recovery, err := storage.Open(getSmallOptions(chain, copied))
 	require.NoError(t, err)

@@ -1,6 +1,7 @@
 package storagetest
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -23,6 +24,25 @@ func ListFiles(t testing.TB, fileSystem vfs.FS, directory string) []string {
 	}
 	slices.Sort(paths)
 	return paths
+}
+
+// CopyWithoutSync copies the tree at path as cp does.
+func CopyWithoutSync(t testing.TB, source, target vfs.FS, path string) {
+	info, err := source.Stat(path)
+	require.NoError(t, err)
+	if !info.IsDir() {
+		content, err := disk.ReadFile(source, path, 1<<30)
+		require.NoError(t, err)
+		file, err := target.Create(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(content)
+		require.NoError(t, errors.Join(err, file.Close()))
+		return
+	}
+	require.NoError(t, disk.CreateDirectory(target, path))
+	for _, child := range ListFiles(t, source, path) {
+		CopyWithoutSync(t, source, target, child)
+	}
 }
 
 // EditFile durably replaces the content of a file with the result of edit.
