@@ -149,3 +149,35 @@ func TestImageIsStaleDespiteAVouch(t *testing.T) {
 	_, err = validator.openGuard()
 	require.NoError(t, err)
 }
+
+// KB2441
+func TestReplacedRegisterHidesNoRollbackFromAVouch(t *testing.T) {
+	for _, removesRegister := range []bool{false, true} {
+		validator := newFencedValidator(t)
+		image := validator.duplicate
+		validator.startOn(t, validator.original)
+		require.NoError(t, storage.Vouch(image))
+		require.Equal(t, startResult{isStale: true}, validator.startOn(t, image))
+		require.NoError(t, storage.ReplaceRegister(image, validator.register.resetValue))
+		if removesRegister {
+			require.NoError(t, RemoveRegister(validator.options.Config))
+		}
+		require.ErrorIs(t, storage.Vouch(image), storage.ErrIncomplete)
+	}
+}
+
+// KB2441
+func TestRegisterThatWasResetOnACopyDoesNotVerifyIt(t *testing.T) {
+	validator := newFencedValidator(t)
+	options := validator.chain.GetOptions(nil)
+	options.Directory = validator.original
+	store, _ := storagetest.OpenStore(t, options)
+	copies := []string{t.TempDir(), t.TempDir()}
+	for _, copied := range copies {
+		require.NoError(t, os.CopyFS(copied, os.DirFS(validator.original)))
+	}
+	require.NoError(t, store.Close())
+	require.NoError(t, storage.Vouch(copies[0]))
+	require.NoError(t, storage.ReplaceRegister(copies[1], validator.register.resetValue))
+	require.ErrorIs(t, storage.Vouch(copies[1]), storage.ErrUnverifiedCopy)
+}

@@ -110,7 +110,7 @@ func markCopy(fileSystem vfs.FS, directory string, found metadata) error {
 	return disk.WriteFile(fileSystem, fileSystem.PathJoin(directory, copyMarkName), encoded)
 }
 
-// verifyCopy needs no checksum with a fencing register, which the next start compares.
+// verifyCopy needs no checksum with the fencing register of the original, which the next start compares.
 func verifyCopy(fileSystem vfs.FS, directory string, found metadata, originalChecksum string) error {
 	mark, err := findCopyMark(fileSystem, directory, found)
 	switch {
@@ -129,7 +129,7 @@ func verifyCopy(fileSystem vfs.FS, directory string, found metadata, originalChe
 	case originalChecksum != "":
 		return fmt.Errorf("%w: its checksum differs from --original-checksum; copy the original again, into an empty directory or with rsync --checksum --delete", ErrUnverifiedCopy)
 	}
-	if hasRegister, err := hasMark(fileSystem, directory, registerMarkName); hasRegister || err != nil {
+	if canVerify, err := canRegisterVerify(fileSystem, directory); canVerify || err != nil {
 		return err
 	}
 	return fmt.Errorf("%w, because that had not stopped cleanly. Run 'voltra node checksum' on the original, and pass its result as --original-checksum. "+

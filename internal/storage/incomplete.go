@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"time"
@@ -14,6 +15,8 @@ import (
 const (
 	// incompleteName is an empty file in a stale directory that is known to lack data. The repairs of Open erase the other evidence.
 	incompleteName = "incomplete"
+	// rollbackName replaces it after a proof of a rollback beside a fencing register.
+	rollbackName = "rollback"
 	// maxPositionSequence separates the modification times that encode a position from those that a copy has set to the present.
 	maxPositionSequence = 1 << 29
 )
@@ -46,9 +49,15 @@ func (o *opener) isIncomplete() bool {
 	return expected.Sequence != 0 && (end.GetLogID() != expected.GetLogID() || encodePosition(end).Before(encodePosition(expected)))
 }
 
-// checkIncompleteMark returns ErrIncomplete if directory has the mark.
+// checkIncompleteMark returns ErrIncomplete if directory has the mark, or that of a rollback which no register can refute.
 func checkIncompleteMark(fileSystem vfs.FS, directory string) error {
-	if isMarked, err := hasMark(fileSystem, directory, incompleteName); !isMarked {
+	if isMarked, err := hasMark(fileSystem, directory, incompleteName); isMarked || err != nil {
+		return cmp.Or(err, ErrIncomplete)
+	}
+	if isMarked, err := hasMark(fileSystem, directory, rollbackName); !isMarked {
+		return err
+	}
+	if canVerify, err := canRegisterVerify(fileSystem, directory); canVerify || err != nil {
 		return err
 	}
 	return ErrIncomplete
@@ -70,18 +79,23 @@ func removeMark(fileSystem vfs.FS, directory, name string) error {
 	return disk.SyncDirectory(fileSystem, directory)
 }
 
-// markRollback makes Vouch refuse the directory, unless it has a fencing register. That verifies a vouch itself, and a standby can have made the proof.
+// markRollback makes Vouch refuse the directory, unless it keeps its fencing register. That verifies a vouch itself, and a standby can have made the proof.
 func (s *Store) markRollback() error {
 	fileSystem, directory := s.options.FS, s.options.Directory
-	if hasRegister, err := hasMark(fileSystem, directory, registerMarkName); hasRegister || err != nil {
+	hasRegister, err := hasMark(fileSystem, directory, registerMarkName)
+	if err != nil {
 		return err
 	}
-	return disk.WriteFile(fileSystem, fileSystem.PathJoin(directory, incompleteName), nil)
+	name := incompleteName
+	if hasRegister {
+		name = rollbackName
+	}
+	return disk.WriteFile(fileSystem, fileSystem.PathJoin(directory, name), nil)
 }
 
 // clearStaleMarks removes what a vouch checks of a stale directory. It has no effect while the directory is stale.
 func (s *Store) clearStaleMarks() error {
-	for _, name := range []string{incompleteName, copyMarkName} {
+	for _, name := range []string{incompleteName, rollbackName, copyMarkName, newRegisterName} {
 		isMarked, err := hasMark(s.options.FS, s.options.Directory, name)
 		if isMarked && !s.metadata.isStale {
 			err = removeMark(s.options.FS, s.options.Directory, name)

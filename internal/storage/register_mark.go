@@ -11,8 +11,12 @@ import (
 	"voltra.dev/voltra/internal/storage/disk"
 )
 
-// registerMarkName is the file that holds a RegisterMark as JSON.
-const registerMarkName = "register.json"
+const (
+	// registerMarkName is the file that holds a RegisterMark as JSON.
+	registerMarkName = "register.json"
+	// newRegisterName is an empty file in a directory that has been stale or stopped since its register was created or reset.
+	newRegisterName = "new-register"
+)
 
 // ErrBehindRegister reports a vouch for a directory that lacks votes which its fencing register has recorded.
 var ErrBehindRegister = errors.New("it is behind its fencing register, which no vouch overrides; see \"Fencing register\" in docs/operations.md")
@@ -73,7 +77,18 @@ func ReplaceRegister(directory string, writeRegister func() (registerID string, 
 	if registerID == "" {
 		return removeMark(fileSystem, directory, registerMarkName)
 	}
+	if err := disk.WriteFile(fileSystem, fileSystem.PathJoin(directory, newRegisterName), nil); err != nil {
+		return err
+	}
 	return writeRegisterMark(fileSystem, directory, RegisterMark{RegisterID: registerID})
+}
+
+// canRegisterVerify reports whether directory has a register that knows the votes which it can lack. A new one accepts it as it is.
+func canRegisterVerify(fileSystem vfs.FS, directory string) (bool, error) {
+	if isNew, err := hasMark(fileSystem, directory, newRegisterName); isNew || err != nil {
+		return false, err
+	}
+	return hasMark(fileSystem, directory, registerMarkName)
 }
 
 // checkRegisterMark returns ErrBehindRegister if directory, at checkpoint storedNumber, is known to lack registered votes.
