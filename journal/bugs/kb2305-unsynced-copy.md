@@ -5,7 +5,7 @@ Most files were then empty, so all disks were stale. With a change of the valida
 
 **Cause.** A start synced only the directories and the files that it appends to.
 
-**Fix.** It syncs every file of the data directory before it reads it. An archive's files are not synced again, because no vote depends on them.
+**Fix.** It syncs every file of the data directory before it reads it. An archive's files were left out at first, which was [KB2440](kb2440-unsynced-archive.md).
 
 The first version synced the change files without the write timeout, so a model reviewer's hung disk left the start waiting for ever.
 
