@@ -224,6 +224,9 @@ func (s *submission) classifyResponse(ctx context.Context, attestors attestorOrd
 		err := s.client.verifyAttestations(ctx, attestors, s.sale, outcome, response.Attestations)
 		if result.evidence = EvidenceAttestations; err != nil {
 			result.answer.Kind, result.err = failover.AnswerUnproven, fmt.Errorf("%w: %w", ErrUnproven, err)
+			if response.Status == payment.StatusRefused && response.IsForgotten && len(response.Attestations) == 0 {
+				result.err = errForgottenRival
+			}
 		}
 	}
 	return result
@@ -308,7 +311,7 @@ func rankCause(err error) int {
 	case errors.Is(err, ErrUnproven):
 		return 4
 	case errors.Is(err, errPending), errors.Is(err, errContested), errors.Is(err, errBehindGap),
-		errors.Is(err, errForgotten), errors.Is(err, errUnverifiableRefusal), errors.Is(err, errUnverifiableDuplicate):
+		errors.Is(err, errForgotten), errors.Is(err, errForgottenRival), errors.Is(err, errUnverifiableRefusal), errors.Is(err, errUnverifiableDuplicate):
 		return 3
 	case hasStatus && failure.Code == "archive_disabled": // Any failure of an archive is the likelier cause.
 		return -1

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -74,4 +75,17 @@ func buildRivalVectors(f *fakeNetwork, signed *payment.Signed) (vectors []object
 		vectors = append(vectors, object{"rival": rival, "receipt": f.buildReceipt(rival.PaymentID, f.quorum), "refuses": fields != signed.Payment})
 	}
 	return vectors
+}
+
+// KB12. Only false evidence is a failed verification, and no mark makes a claim an outcome.
+func TestRefusalWithAForgottenProofIsUnknown(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		signed := f.signPayment(0, 350)
+		for _, response := range []payment.Response{{Status: payment.StatusRefused, IsForgotten: true}, {Status: payment.StatusRefused}, {Status: payment.StatusFinal, IsForgotten: true}} {
+			response.PaymentID = signed.ComputeID(f.GetID())
+			_, err := f.newClient(t, func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, http.StatusOK, response) }).Submit(t.Context(), signed, ExpectAnySale())
+			require.ErrorAs(t, err, new(*OutcomeUnknownError))
+			require.Equal(t, response.Status == payment.StatusRefused && response.IsForgotten, !errors.Is(err, ErrUnproven), "%+v: %v", response, err)
+		}
+	})
 }

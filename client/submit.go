@@ -58,6 +58,8 @@ var (
 	errForgotten = errors.New("the coin is spent, and the gateway no longer knows by which payment")
 	errNoAnswer  = errors.New("no gateway answered in time")
 	errClosed    = errors.New("the client is closed")
+	// errForgottenRival is no errForgotten, because a longer wait can still get the attestations.
+	errForgottenRival = errors.New("the gateway reports the payment as refused, but only an archive can still prove which one has spent its coin")
 )
 
 // submission is one call of Submit or of a cancellation. Its requests can outlive the call.

@@ -62,7 +62,11 @@ func (s *Server) resolveOldCoin(ctx context.Context, submitted *lane.Payment, in
 	switch {
 	case !isArchived:
 		if latest, isCertified := s.config.Backend.GetLatestCertifiedNumber(); !reply.IsForgotten && input.waitMillis > 0 && isCertified && reply.Outcome.Epoch <= latest {
-			s.attestBySpendProof(ctx, submitted, input.attestors, s.config.Backend.ReadSpend, reply)
+			s.attestBySpendProof(ctx, submitted, input.attestors, func(coin payment.Coin) (spend payment.Payment, epoch uint64, isKnown bool) {
+				spend, epoch, isKnown = s.config.Backend.ReadSpend(coin)
+				reply.IsForgotten = !isKnown // The refusal stands, but the log has no proof of it any more.
+				return spend, epoch, isKnown
+			}, reply)
 		}
 		return nil
 	case spend == submitted.Payment: // The index by ID is still being migrated.

@@ -173,5 +173,6 @@ func (s *Server) buildSingleResponse(ctx context.Context, submitted *requestSubm
 	}
 	response := s.completeResponse(submitted)
 	response.Rival = rival
+	response.IsForgotten = response.IsForgotten || isUnattested && reply.IsForgotten
 	return response
 }
