@@ -20,7 +20,11 @@ once the attestors have stayed silent for `wait_ms`. Clients of every release ve
 The scenario `archive-small-cap`, which was expected to fail, passed with three seeds of three.
 
 **Open.** The rival stays `pending` if none of the client's gateways has the winner. Without any archive, no fix is possible: the accounts are the same whether a payer paid 1.00 to a shop by this payment or by one with another reference.
-A validator that has pruned the winner's bundle, but not its ID, has no proof to send, so its refusal still exits with 5. Expected failure: `TestLateRivalIsRefusedWithoutAnArchive`.
+Expected failure: `TestLateRivalIsRefusedWithoutAnArchive`.
+
+**A pruned bundle.** A validator that has pruned the winner's bundle, but not its ID, has no proof to send, so its refusal counted as false evidence, with exit code 5. It now adds `forgotten` to that refusal, and the Go SDK reports an unknown outcome, with exit code 4.
+The status stays `refused`, so a wallet still repeats a short wait with a long one, in which the attestors can answer. A released client ignores the mark, and TypeScript has one error for both cases.
+Tests, with a mock on each side: `TestUnattestedRefusalOfAPrunedCheckpointIsMarkedAsForgotten` and `TestRefusalWithAForgottenProofIsUnknown`.
 
 **Independent test.** A model tester ordered 220 reads of a checkpoint a second by disconnecting, because the rate limit followed the read. It now precedes it (`TestAbandonedRequestsCannotExceedTheRateOfCheckpointReads`).
 A proof that arrived during an attestor's lookup waited for the next request (`TestSpendProofResolvesARequestDuringItsLookup`).

@@ -27,4 +27,6 @@ Tests: `TestRepeatReportsNoPaymentWhoseCoinAnotherFileHasRespent`, `TestRefutedS
 | Another file has spent the lost coin, and no gateway proves the refusal: the validators have forgotten it, or the payment is ranged and still payable. Or the newest record has left the memory for the index, or follows an unnoticed restore | The account shows no difference, and a payment that has survived beyond the retention gets the same answers. Marking the records before the first provably lost one would make surviving rows unknown wherever no archive is listed |
 | No gateway answers, or those that answer claim the old account | A repeat without a connection must still succeed |
 
+A [stored snapshot root](kb1833-another-file-after-a-restore.md#what-remains) was tried for the first row. It shows some more restores if an archive is listed, but not which records they have lost.
+
 **Tests.** `TestRepeatPaysOnceWhatARestoreHasLost` (in the traces), `TestRepeatedRequestIsPaidOnlyIfTheRestoredLedgerHasIt` and `TestReplayedAccountCausesNoSecondPayment`. `TestRecordIsLostAfterAnotherFileHasRespentItsCoin` is expected to fail.

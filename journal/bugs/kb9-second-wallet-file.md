@@ -70,12 +70,14 @@ A fix needs a digest of the account's spends in the ledger, which would show who
 **Signing a chosen amount without a connection** cannot do without the confirmation under today's rules. The file is the same whether or not another device has paid another amount, and the ledger applies its payment in both cases.
 
 **A fix that is left** for that and for all of the chosen amounts is a rule of the ledger. A payment would list, among its replaced requests, its own request with the amount 0, and apply only while that is unsettled. The second amount would then be refused, which vouches for no unpaid tip.
-Released tills can read such a payment. It changes R17 in the fast path, the batchers and the checkpoints, and takes one of the four replacements. An offline wallet would also have to know that the network has that rule. It was not built.
+Released tills can read such a payment. It changes R17 in the fast path, the batchers and the checkpoints, and takes one of the four replacements. An offline wallet would also have to know that the network has that rule.
+A prototype had the wallet's part, and the rule only in the mock ledger of the client's tests. `TestTwoAmountsThatAreChosenAtOnceArePaidOnce` and `TestUsedFilePaysNoSecondAmountAfterAnOmittedPayment` passed, and `TestSecondFileAsksBeforeItPaysARequestWithAnotherExpiry` failed.
+With the wallet's part alone, both still paid twice. The validators' part was not built, so it was not kept.
 
 For two amounts at once, each wallet could first pay 0.01 to itself with a request that is derived from the shop's, which the ledger settles once. That doubles the payments of every tip, and after a refused attempt
 the other device could not pay without a confirmation, which the test of [KB1502](kb1502-tip-after-an-attempt.md) forbids. It was not built.
 
-**Left to try,** by a later review: the digest of spends, and the rule with the amount 0.
+**Left to try,** by a later review: the validators' part of the rule with the amount 0, and the digest of spends. That digest would change the leaf of each account, whose proof released wallets and tills verify.
 
 ## Earlier designs
 
