@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -139,6 +140,30 @@ func TestArchiveProvesThatAnOldPurchaseIsUnpaid(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, unpaidBody, 0o600))
 	result := runVoltra(t, "payment", "submit", path, "--timeout", "30s", "--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[0])
 	require.Equal(t, cli.ExitRefused, result.exitCode, "%+v", result)
+}
+
+// KB2403
+func TestArchiveProvesThatAnOldPurchaseWasCancelled(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixture(t)
+	_, _, epoch := f.finalizePayment(1, 0, newTestPayment(0, 1, 350))
+	ranged, directory := newTestPayment(0, 1, 350), t.TempDir()
+	ranged.Kind, ranged.LastEpoch = payment.KindTransfer, epoch+40
+	network, keyPath := []string{"--timeout", "30s", "--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[0]}, filepath.Join(directory, "payer.key")
+	require.Zero(t, runVoltra(t, "key", "create", keyPath, "--test-wallet", "0").exitCode)
+	paths := []string{filepath.Join(directory, "cancelled.json"), filepath.Join(directory, "other.json")}
+	for index, path := range paths {
+		ranged.Sequence, ranged.MinSequence = uint64(index), uint64(index)
+		body, _ := f.signPayment(0, ranged)
+		require.NoError(t, os.WriteFile(path, body, 0o600))
+	}
+	result := runVoltra(t, append([]string{"payment", "cancel", paths[0], "--key", keyPath}, network...)...)
+	require.Equal(t, cli.ExitRefused, result.exitCode, "%+v", result)
+	f.removeHistories(ranged.LastEpoch+ledger.SettledRetentionEpochs, 0, 1, 2, 3, 4)
+	for _, path := range slices.Backward(paths) {
+		result = runVoltra(t, append([]string{"payment", "submit", path}, network...)...)
+		require.Equal(t, cli.ExitRefused, result.exitCode, "%+v", result)
+	}
 }
 
 func TestLateWaitFindsAnArchivedPaymentOfAPayableRequest(t *testing.T) {

@@ -42,6 +42,7 @@ type archivedSpend struct {
 }
 
 // listSurroundingSpends returns what the archive has of the payer's spends while submitted was payable, the one before them and the one after them.
+// If one of them is the void of its request, it returns only that.
 func (s *Server) listSurroundingSpends(ctx context.Context, submitted *lane.Payment) (spends []archivedSpend) {
 	release, isAcquired := s.archive.acquireProofPermit(ctx, submitted.Payer)
 	if !isAcquired {
@@ -61,6 +62,8 @@ func (s *Server) listSurroundingSpends(ctx context.Context, submitted *lane.Paym
 		fields, epoch, isArchived := s.archive.archive.FindSpend(payment.Coin{Payer: submitted.Payer, Sequence: sequence})
 		if !isArchived {
 			break
+		} else if submitted.IsCancelledBy(&fields) {
+			return []archivedSpend{{fields, epoch}}
 		}
 		spends = append(spends, archivedSpend{fields, epoch})
 	}

@@ -94,12 +94,16 @@ func (g *Gateway) sendUnpaidProofs(tracked *trackedPayment, submission *Submissi
 		watcher.RecordProvenSpend(finality.Finalized{Payment: &spender, Epoch: proof.Receipt.Epoch})
 	}
 	outcome, isUnpaid := watcher.ProveUnpaid(submission.Payment, proofs[0].Spender.Sequence)
-	if !isUnpaid {
+	isCancelled := submission.Payment.IsCancelledBy(&proofs[0].Spender)
+	if !isUnpaid && !isCancelled {
 		return
 	}
 	if tracked.outcome.Status == payment.StatusPending {
-		watcher.Cancel(&tracked.watch)
-		tracked.HandleOutcome(&tracked.watch, outcome)
+		if watcher.Cancel(&tracked.watch); isCancelled {
+			watcher.Start(&tracked.watch) // The recorded void resolves it at once.
+		} else {
+			tracked.HandleOutcome(&tracked.watch, outcome)
+		}
 	}
 	for _, proof := range proofs {
 		g.config.Actions.Send(proof.Encode(&submission.Payment.Payment), submission.Attestors...)

@@ -54,6 +54,11 @@ func (p *Payment) HasSameRequest(other *Payment) bool {
 	return p.IsRanged() && p.GetRequestKey() == other.GetRequestKey() && p.Payer == other.Payer
 }
 
+// IsCancelledBy reports whether entry is a void of the request of p, which is ranged.
+func (p *Payment) IsCancelledBy(entry *payment.Payment) bool {
+	return entry.IsVoid() && entry.IsRanged() && entry.GetRequestKey() == p.GetRequestKey() && entry.Payer == p.Payer
+}
+
 // CountRecords returns the most records that the payment can add to the settled set.
 func (p *Payment) CountRecords() int {
 	if !p.IsRanged() {
