@@ -108,21 +108,44 @@ type rowSender struct {
 }
 
 func (s *rowSender) sendRows(rows []amountcsv.ListedPayment) []rowReport {
-	reports := make([]rowReport, len(rows))
+	reports, depositIndexes, rowGroups := make([]rowReport, len(rows)), listDepositIndexes(rows), make([]sync.WaitGroup, len(rows))
+	for index := range rowGroups {
+		rowGroups[index].Add(1)
+	}
 	var nextIndex atomic.Int64
 	var group sync.WaitGroup
 	for range min(listConcurrency, len(rows)) {
 		group.Go(func() {
 			for index := nextIndex.Add(1) - 1; index < int64(len(rows)); index = nextIndex.Add(1) - 1 {
 				row, report := rows[index], &reports[index]
+				if depositIndex := depositIndexes[index]; depositIndex >= 0 {
+					rowGroups[depositIndex].Wait()
+				}
 				if report.Line, report.Reference, report.Status = row.Line, row.Request.Reference, "not_sent"; !s.hasFailed.Load() {
 					s.sendRow(report, row.Request)
 				}
+				rowGroups[index].Done()
 			}
 		})
 	}
 	group.Wait()
 	return reports
+}
+
+// listDepositIndexes returns, for each row, the earlier one with the highest amount for its payee, or -1 if none exceeds its own.
+// That row can be the first deposit of an account, without which a lower amount is refused.
+func listDepositIndexes(rows []amountcsv.ListedPayment) []int {
+	depositIndexes, highestIndexes := make([]int, len(rows)), map[payment.Address]int{}
+	for index, row := range rows {
+		depositIndexes[index] = -1
+		switch highestIndex, isFound := highestIndexes[row.Request.Payee]; {
+		case !isFound || row.Request.Amount > rows[highestIndex].Request.Amount:
+			highestIndexes[row.Request.Payee] = index
+		case row.Request.Amount < rows[highestIndex].Request.Amount:
+			depositIndexes[index] = highestIndex
+		}
+	}
+	return depositIndexes
 }
 
 // sendRow repeats a row without an outcome while other rows get theirs. A payer's payments become final in sequence,

@@ -63,3 +63,21 @@ func TestFailedRepeatOfARowLeavesItUnknown(t *testing.T) {
 	require.Equal(t, "unknown", sender.sendRows(make([]amountcsv.ListedPayment, 1))[0].Status)
 	require.EqualValues(t, 2, callCount.Load())
 }
+
+// KB2424
+func TestRowWaitsForTheRowThatCanCreateItsAccount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start, rows := time.Now(), make([]amountcsv.ListedPayment, 5)
+		for index, amount := range []uint64{50, 500, 60, 500, 70} {
+			rows[index].Request = payment.Request{Amount: amount, Payee: payment.Address{byte(index / 4)}, Reference: payment.Reference{byte(index)}}
+		}
+		delays := make([]time.Duration, len(rows))
+		sender := rowSender{sendRequest: func(request payment.Request) (client.Result, error) {
+			delays[request.Reference[0]] = time.Since(start)
+			time.Sleep(time.Second)
+			return client.Result{Status: payment.StatusFinal}, nil
+		}}
+		sender.sendRows(rows)
+		require.Equal(t, []time.Duration{0, 0, time.Second, 0, 0}, delays)
+	})
+}
