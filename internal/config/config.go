@@ -153,6 +153,9 @@ func Load(path string) (*Config, error) {
 			*field = filepath.Join(directory, *field)
 		}
 	}
+	if storage := &config.Storage; storage.ArchiveDirectory != "" && filepath.Clean(storage.ArchiveDirectory) == filepath.Clean(storage.DataDirectory) {
+		return nil, fmt.Errorf("configuration %s: storage.archive_directory is %q, expected a directory outside storage.data_directory", path, storage.ArchiveDirectory)
+	}
 	return config, nil
 }
 

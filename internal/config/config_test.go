@@ -95,3 +95,17 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+// KB2442
+func TestArchiveCannotShareTheDataDirectory(t *testing.T) {
+	directory := t.TempDir()
+	for _, archiveDirectory := range []string{"./data/", filepath.Join(directory, "data")} {
+		path, content := filepath.Join(directory, "node.toml"), "[storage]\ndata_directory = 'data'\narchive_directory = '"+archiveDirectory+"'\n"
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Load(path); err == nil || !strings.Contains(err.Error(), "storage.archive_directory") {
+			t.Errorf("error for archive_directory %q is %v, expected one that names the key", archiveDirectory, err)
+		}
+	}
+}
