@@ -123,6 +123,18 @@ func TestLateCaptureDeniesNoHonestRider(t *testing.T) {
 	})
 }
 
+// KB2102. The endorsed amount is 2000.
+func TestLateCaptureOfAnotherJournalDeniesNoHonestRider(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		expired := f.openIgnoringGrace()
+		fare := f.takeFare("reserve", 2000)
+		require.Equal(t, "captured 1000", f.captureFares("other", []Fare{expired}))
+		time.Sleep(4 * time.Hour) // The grace ends.
+		require.Equal(t, "lost unfunded 2000", f.captureFares("journal", []Fare{fare}))
+		require.Equal(t, "lost unfunded 1001 dishonest", f.captureFares("journal", []Fare{createExcessFare(f, fare, 1001)}))
+	})
+}
+
 func TestWalletThatIgnoresTheGraceFundsItsNextTerm(t *testing.T) {
 	const overdraft = "a late capture has taken the money of the next term"
 	if knownbug.ExpectFailure(t, "KB2102", overdraft) {
