@@ -44,7 +44,7 @@ type BatchResult struct {
 
 // SubmitBatch is Submit for any number of payments, in any order, at a fraction of the cost. The result has one element for each
 // entry, at the same index. A payment that fails affects only the later sequence numbers of its payer.
-// An unfunded payment is refused only once the entries that pay its payer have outcomes, and stays unknown with one of them; of two that wait for each other, the first is.
+// An unfunded payment is refused only once the entries that can fund it have outcomes, and stays unknown with one of them; of two that wait for each other, the first is.
 // One that is too small to create its payee waits for the entries that pay that. A second copy of a paid payment has Result.IsRepeat.
 //
 // Up to 64 payments share a request, and up to 32 requests are open. Without a deadline of ctx, each gets Config.Timeout.
@@ -66,8 +66,11 @@ func (c *Client) SubmitBatch(ctx context.Context, entries []BatchEntry) []BatchR
 		groupSize = largeProofGroupSize
 	}
 	call := &batchCall{client: c, ctx: ctx, schedule: newBatchSchedule(payments), changed: sync.NewCond(&c.mutex), aloneSlots: make(chan struct{}, maxConcurrentGroups*groupSize)}
+	checkContext, cancelChecks := context.WithCancel(ctx)
+	call.checkContext, call.readSlots = checkContext, make(chan struct{}, maxConcurrentGroups)
 	call.findFundedPayers()
 	call.dispatchGroups(groupSize)
+	cancelChecks()
 	call.running.Wait()
 	markCopies(results)
 	return results
@@ -92,6 +95,9 @@ type batchCall struct {
 	running sync.WaitGroup
 	// aloneSlots bounds the payments that have submissions of their own.
 	aloneSlots chan struct{}
+	// readSlots bounds the reads of checkCreditDependence, and checkContext ends them once each payment is settled.
+	readSlots    chan struct{}
+	checkContext context.Context
 
 	// client.mutex guards the following fields.
 	changed    *sync.Cond
@@ -311,7 +317,9 @@ func (g *paymentGroup) recordReplies(leader *submission, request failover.Reques
 		case kind != failover.AnswerPending || result.response.IsForgotten:
 			failure, hasStatus := errors.AsType[*statusError](result.err)
 			member.hasLeft, member.isTooSmall = true, hasStatus && failure.Code == "deposit_too_small"
-			schedule.separatePayment(member.batchPayment)
+			if schedule.separatePayment(member.batchPayment); !member.isAlone && member.payer.blocker == member.batchPayment {
+				g.call.running.Go(func() { g.call.checkCreditDependence(g.call.checkContext, member.batchPayment) })
+			}
 		case result.response.IsBehindGap:
 			member.hasLeft = schedule.recordGap(member.batchPayment)
 		}

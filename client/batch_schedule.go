@@ -21,6 +21,8 @@ type batchPayment struct {
 	isOrderStrict bool
 	// isDeferred means that it is ranged, and is not sent before the credits that precede it are settled.
 	isDeferred bool
+	// ignoresCredits means that its payer's account has shown it to be funded without the open credits, or unfunded with them.
+	ignoresCredits bool
 	// isTooSmall means that its last decline was for the first deposit of its payee.
 	isTooSmall bool
 	// These are the settledCreditCount of its payer and of its payee when it was last sent.
@@ -32,6 +34,7 @@ type batchAccount struct {
 	// debits and credits are sorted by order. findUnsettled removes their settled prefixes.
 	debits, credits    []*batchPayment
 	settledCreditCount int
+	allCredits         []*batchPayment // keeps the settled prefix
 	// deposits is credits without a prefix of those that are settled or too small.
 	deposits []*batchPayment
 	// blocker is nil, or the debit for which the later ones wait in held. It can wait there for credits itself.
@@ -49,6 +52,7 @@ type batchAccount struct {
 //
 //   - Only a submission of its own can void a payment, and that starts after the credits of its payer are settled,
 //     and those that can create its payee if it is too small for that. It sends no void if one of those has no outcome.
+//     The credits do not count if the payer's account shows that they cannot change the outcome.
 //   - A ranged payment can overtake its payer's earlier ones, so it waits for the credits that precede it.
 //   - The payments behind a blocked one are in no request, so they delay no other payer.
 type batchSchedule struct {
@@ -77,7 +81,7 @@ func newBatchSchedule(payments []*batchPayment) *batchSchedule {
 		orderedCounts[listed.payer]++
 		if ordered.order = index; ordered.payee != ordered.payer {
 			ordered.payee.credits = append(ordered.payee.credits, ordered)
-			ordered.payee.deposits = ordered.payee.credits
+			ordered.payee.deposits, ordered.payee.allCredits = ordered.payee.credits, ordered.payee.credits
 		}
 	}
 	return s
@@ -141,7 +145,7 @@ func (p *batchPayment) holdIfBlocked() bool {
 // findAwaited returns the entry whose result p needs before its void, or nil.
 func (p *batchPayment) findAwaited() *batchPayment {
 	isAwaited := func(credit *batchPayment) bool { return credit.order < p.order || !p.isOrderStrict && !p.isDeferred }
-	if credit := findUnsettled(&p.payer.credits); credit != nil && isAwaited(credit) {
+	if credit := findUnsettled(&p.payer.credits); credit != nil && isAwaited(credit) && (!p.ignoresCredits || p.isDeferred) {
 		return credit
 	}
 	for payee := p.payee; p.isTooSmall && len(payee.deposits) > 0; payee.deposits = payee.deposits[1:] {
@@ -168,7 +172,7 @@ func (s *batchSchedule) separatePayment(left *batchPayment) {
 	if left.isAlone = left.findAwaited() == nil; !left.isAlone {
 		s.holdForCredits(left)
 	} else {
-		left.omitsVoid = left.payer.hasUnknownCredit || left.isTooSmall && left.payee.hasUnknownCredit
+		left.omitsVoid = left.payer.hasUnknownCredit && !left.ignoresCredits || left.isTooSmall && left.payee.hasUnknownCredit
 	}
 }
 

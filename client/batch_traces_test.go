@@ -29,6 +29,8 @@ type traceLedger struct {
 	sequences map[payment.Address]uint64
 	outcomes  map[payment.ID]payment.Status
 	invalidID payment.ID
+	// falselyDeclinedID is declined once.
+	falselyDeclinedID payment.ID
 }
 
 func (f *fakeNetwork) newTraceLedger() *traceLedger {
@@ -47,6 +49,9 @@ func (l *traceLedger) applyPayment(signed *payment.Signed, isVoid bool) any {
 	case l.outcomes[id] != payment.StatusPending:
 	case id == l.invalidID:
 		return payment.BatchProblem{PaymentID: id, Problem: payment.Problem{Status: http.StatusBadRequest, Code: "invalid_signature"}}
+	case id == l.falselyDeclinedID:
+		l.falselyDeclinedID = payment.ID{}
+		return payment.BatchProblem{PaymentID: id, Problem: payment.Problem{Status: http.StatusUnprocessableEntity, Code: "insufficient_funds"}}
 	case signed.Sequence > l.sequences[signed.Payer]:
 		return payment.Response{PaymentID: id, IsBehindGap: true}
 	case isTooSmall && !isVoid:
@@ -66,7 +71,10 @@ func (l *traceLedger) applyPayment(signed *payment.Signed, isVoid bool) any {
 // ServeHTTP takes a payment with a reference for a malformed one.
 func (l *traceLedger) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if strings.Contains(request.URL.Path, "/accounts/") {
-		writeJSON(writer, http.StatusOK, map[string]string{"network_id": l.network.String(), "balance": "1000", "next_sequence": "0"})
+		address := requireValue(payment.ParseAddress(strings.Split(request.URL.Path, "/")[3]))
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		writeJSON(writer, http.StatusOK, payment.Account{Balance: uint64(1000 + l.changes[address]), NextSequence: l.sequences[address]})
 		return
 	} else if request.Method == http.MethodGet {
 		writeJSON(writer, http.StatusOK, payment.ValidatorStatus{NetworkID: l.network})
@@ -129,11 +137,8 @@ func TestBatchThatIsFundedInItsOrderIsFinal(t *testing.T) {
 	}
 }
 
-// The second payer's first payment is unfunded with and without the credit of 1, which waits behind a gap.
+// KB1778. The second payer's first payment is unfunded with and without the credit of 1, which waits behind a gap.
 func TestCreditBehindAGapHoldsUpNoFundedPaymentOfItsPayee(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB1778", "the funded payment of the payee") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		signEntry := func(payer, payee byte, sequence, amount uint64) BatchEntry {
 			fields := payment.Payment{Sequence: sequence, Payee: payment.NewKey([32]byte{payee}).GetAddress(), Amount: amount, ExpiresAt: 4e9}
@@ -143,6 +148,33 @@ func TestCreditBehindAGapHoldsUpNoFundedPaymentOfItsPayee(t *testing.T) {
 		results := f.submitToLedger(t, []BatchEntry{signEntry(1, 2, 1, 1), signEntry(2, 0, 0, 5000), signEntry(2, 0, 1, 1)})
 		require.NoError(t, results[2].Err, "the funded payment of the payee")
 	})
+}
+
+// requireFinalAfterFalseDecline submits a credit behind a gap and a funded payment of its payee, which the gateway declines once.
+func requireFinalAfterFalseDecline(t *testing.T, kind payment.Kind, lastEpoch uint64) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		payee, ledger := payment.NewKey([32]byte{2}), f.newTraceLedger()
+		credit, _ := payerKey.Sign(f.GetID(), payment.Payment{Sequence: 1, Payee: payee.GetAddress(), Amount: 500, ExpiresAt: 4e9})
+		debit, debitID := payee.Sign(f.GetID(), payment.Payment{Kind: kind, LastEpoch: lastEpoch, Payee: shop, Amount: 1000, ExpiresAt: 4e9})
+		ledger.falselyDeclinedID = debitID
+		c := f.newClient(t, ledger.ServeHTTP)
+		c.config.TrustGateways = true
+		results := c.SubmitBatch(limitTime(t, DefaultTimeout), []BatchEntry{{&credit, ExpectAnySale()}, {&debit, ExpectAnySale()}})
+		time.Sleep(time.Second) // A request can still be on its way.
+		require.NoError(t, results[1].Err, "the funded payment of the payee")
+	})
+}
+
+// KB1778
+func TestFalseDeclineWaitsForNoCreditBehindAGap(t *testing.T) {
+	requireFinalAfterFalseDecline(t, payment.KindExact, 0)
+}
+
+func TestFalseDeclineOfARangedPaymentWaitsForNoCreditBehindAGap(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1778", "the funded payment of the payee") {
+		return
+	}
+	requireFinalAfterFalseDecline(t, payment.KindTransfer, 99)
 }
 
 func TestBatchGivesTheResultsOfTheSharedTraces(t *testing.T) {

@@ -1,5 +1,6 @@
 // Submits many payments in few requests. client/batch.go does the same.
 import { type Answer, Attempt } from "./attempt.js";
+import { CREDIT_CHECK_DELAY_MILLIS, isIndependentOfCredits } from "./batch_credits.js";
 import { BatchSchedule, type ScheduledPayment } from "./batch_schedule.js";
 import { OutcomeUnknownError } from "./errors.js";
 import { BATCH_PATH, type JsonResponse, MAX_BATCH_LINES, checkTimeout, runWithTimeout, waitMillis } from "./http.js";
@@ -64,6 +65,10 @@ class BatchCall {
   readonly #groupSize: number;
   /** The payments that have left their groups, and wait until fewer have submissions of their own. */
   readonly #aloneQueue: Member[] = [];
+  /** Ends the checks of checkCreditDependence once each payment is settled. */
+  readonly #completion = new AbortController();
+  /** Each check follows one of these, which bounds their reads. */
+  readonly #latestChecks = Array.from({ length: MAX_CONCURRENT_GROUPS }, () => Promise.resolve());
   #aloneCount = 0;
   #groupCount = 0;
   #signalChange = () => {};
@@ -88,6 +93,20 @@ class BatchCall {
       this.#groupCount++;
       void new PaymentGroup(this, group).awaitResults().then(() => (this.#groupCount--, this.#signalChange()));
     }
+    this.#completion.abort();
+  }
+
+  /** Ends the wait of a declined debit if its payer's account shows that the open credits cannot change its outcome. */
+  async checkCreditDependence(debit: Member): Promise<void> {
+    const signal = AbortSignal.any([this.#completion.signal]); // A shared signal would warn about its many listeners.
+    if (this.schedule.listCreditsIfWaiting(debit)) await waitMillis(CREDIT_CHECK_DELAY_MILLIS, signal);
+    if (!this.schedule.listCreditsIfWaiting(debit)) return;
+    this.#latestChecks.push(this.#latestChecks.shift()!.then(async () => {
+      const credits = this.schedule.listCreditsIfWaiting(debit);
+      if (!credits || !(await isIndependentOfCredits(this.context, debit.signed, credits, signal))) return;
+      this.schedule.ignoreCredits(debit);
+      this.#signalChange();
+    }));
   }
 
   settleMember(member: Member, result: Promise<Result>, isUnknown: boolean, hasGap = false): void {
@@ -151,6 +170,7 @@ class PaymentGroup {
     else if (line.behind_gap !== true || !call.schedule.recordGap(member)) return;
     this.#open.delete(member);
     if (member.isAlone) call.submitAlone(member);
+    else if (answer.kind === "failed" || line.forgotten) void call.checkCreditDependence(member);
   }
 
   async #sendRequest(gateway: string, waitMillis: number, signal: AbortSignal, restartTimeout: () => void, isLowPriority: boolean): Promise<Answer<unknown>> {

@@ -14,6 +14,8 @@ export interface ScheduledPayment {
   isOrderStrict?: boolean;
   /** It is ranged, and is not sent before the credits that precede it are settled. */
   isDeferred?: boolean;
+  /** Its payer's account has shown it to be funded without the open credits, or unfunded with them. */
+  ignoresCredits?: boolean;
   /** Its last decline was for the first deposit of its payee. */
   isTooSmall?: boolean;
   /** These are the settledCreditCount of its payer and of its payee when it was last sent. */
@@ -27,6 +29,8 @@ interface Account<T> {
   debits: T[];
   credits: T[];
   settledCreditCount: number;
+  /** Keeps the settled ones. */
+  allCredits: T[];
   /** credits without an end of those that are settled or too small. */
   deposits: T[];
   /** The debit for which the later ones wait in held. It can wait there for credits itself. */
@@ -64,7 +68,7 @@ export class BatchSchedule<T extends ScheduledPayment> {
       const [ordered, payee] = [payer.debits[count]!, this.#getAccount(payer.debits[count]!.signed.payee)];
       orderedCounts.set(payer, count + 1);
       ordered.order = index;
-      if (payee !== payer) for (const list of [payee.credits, payee.deposits]) list.push(ordered);
+      if (payee !== payer) for (const list of [payee.credits, payee.allCredits, payee.deposits]) list.push(ordered);
     }
   }
 
@@ -110,6 +114,18 @@ export class BatchSchedule<T extends ScheduledPayment> {
     }));
   }
 
+  /** Returns all credits of the payer if debit waits for some, and undefined otherwise. */
+  listCreditsIfWaiting(debit: T): readonly T[] | undefined {
+    const payer = this.#getPayer(debit);
+    return payer.blocker === debit && this.#waiting.has(payer) ? payer.allCredits : undefined;
+  }
+
+  /** Ends the wait of debit for the credits of its payer. */
+  ignoreCredits(debit: T): void {
+    debit.ignoresCredits = true;
+    this.#releaseIfFunded(this.#getPayer(debit));
+  }
+
   #holdForCredits(debit: T): void {
     const payer = this.#getPayer(debit);
     payer.blocker = debit;
@@ -143,7 +159,7 @@ export class BatchSchedule<T extends ScheduledPayment> {
 
   /** Reports whether an entry without an outcome can still make debit payable. */
   hasUnknownCredit(debit: T): boolean {
-    return Boolean(this.#getPayer(debit).hasUnknownCredit || (debit.isTooSmall && this.#getPayee(debit).hasUnknownCredit));
+    return Boolean((this.#getPayer(debit).hasUnknownCredit && !debit.ignoresCredits) || (debit.isTooSmall && this.#getPayee(debit).hasUnknownCredit));
   }
 
   /** Ends the waits for later credits in each cycle of waiting accounts that no running submission can fund. The caller has nothing left to send, and no open group. */
@@ -191,7 +207,7 @@ export class BatchSchedule<T extends ScheduledPayment> {
 
   #getAccount(address: string): Account<T> {
     const key = address.toLowerCase();
-    if (!this.#accounts.has(key)) this.#accounts.set(key, { debits: [], credits: [], settledCreditCount: 0, deposits: [], held: [] });
+    if (!this.#accounts.has(key)) this.#accounts.set(key, { debits: [], credits: [], allCredits: [], settledCreditCount: 0, deposits: [], held: [] });
     return this.#accounts.get(key)!;
   }
 
@@ -215,7 +231,8 @@ export class BatchSchedule<T extends ScheduledPayment> {
   #findAwaited(debit: T): T | undefined {
     const { deposits } = this.#getPayee(debit);
     while (deposits.at(-1)?.isSettled || deposits.at(-1)?.isTooSmall) deposits.pop();
-    return [findUnsettled(this.#getPayer(debit).credits), debit.isTooSmall ? deposits.at(-1) : undefined].find((credit) => credit && (credit.order! < debit.order! || (!debit.isOrderStrict && !debit.isDeferred)));
+    const awaitsCredits = !debit.ignoresCredits || debit.isDeferred;
+    return [awaitsCredits ? findUnsettled(this.#getPayer(debit).credits) : undefined, debit.isTooSmall ? deposits.at(-1) : undefined].find((credit) => credit && (credit.order! < debit.order! || (!debit.isOrderStrict && !debit.isDeferred)));
   }
 
   /** Reports whether an entry that was settled after the last sending of debit can have removed the cause of its decline. */

@@ -30,7 +30,8 @@ function createLedger(outcomes, external, invalidId) {
   for (const signed of external) setTimeout(() => applyPayment(signed, false), 2000);
   return async (url, { body } = {}) => {
     const { pathname } = new URL(url);
-    if (!body) return Response.json({ network_id: network.id, balance: "1000", next_sequence: "0" });
+    const address = pathname.split("/")[3];
+    if (!body) return Response.json({ network_id: network.id, balance: `${1000n + (changes.get(address) ?? 0n)}`, next_sequence: `${sequences.get(address) ?? 0n}` });
     await sleep(20);
     if (body.includes(MALFORMED_REFERENCE)) return Response.json({ code: "malformed_payment" }, { status: 400 });
     const isVoid = pathname === "/v1/voids";
@@ -84,6 +85,21 @@ test("KB2012: a batch voids no payment behind an unknown credit", async (context
   const client = new Client({ network, gateways: ["http://gateway.invalid"], trustGateways: true });
   const results = await client.submitBatch(sales.map((fields, index) => ({ sale: fields, signed: signed[index] })), { timeoutMillis: 1000 });
   assert.deepEqual([results.map(({ reason }) => reason.name), outcomes.size], [["OutcomeUnknownError", "OutcomeUnknownError"], 0]);
+});
+
+test("KB1778: a falsely declined payment waits for no credit behind a gap", async (context) => {
+  const [payee, outcomes, controller] = [await Key.deriveTestWallet(2), new Map(), new AbortController()];
+  const sales = [{ ...sale, payee: payee.address, amount: 500n }, { ...sale, amount: 1000n }];
+  const signed = [await payer.signPayment(network.id, { ...sales[0], sequence: 1n, expiresAt: 4e9 }), await payee.signPayment(network.id, { ...sales[1], sequence: 0n, expiresAt: 4e9 })];
+  const [creditId, debitId] = await Promise.all(signed.map((fields) => computePaymentId(network.id, fields)));
+  const firstLines = [{ payment_id: debitId, problem: { status: 422, code: "insufficient_funds" } }, { payment_id: creditId, status: "pending", behind_gap: true }];
+  context.mock.method(globalThis, "fetch", createLedger(outcomes, [])).mock.mockImplementationOnce(async () => new Response(firstLines.map((line) => `${JSON.stringify(line)}\n`).join("")));
+  const client = new Client({ network, gateways: ["http://gateway.invalid"], trustGateways: true });
+  const results = client.submitBatch(sales.map((fields, index) => ({ sale: fields, signed: signed[index] })), { timeoutMillis: 600_000, signal: controller.signal });
+  for (const deadlineMillis = Date.now() + 60_000; outcomes.size === 0 && Date.now() < deadlineMillis; ) await sleep(20);
+  controller.abort();
+  await results;
+  assert.equal(outcomes.get(debitId), "final");
 });
 
 test("KB2014: an invalid credit keeps no payment of its payee unknown", async (context) => {

@@ -1,4 +1,5 @@
 import { Attempt } from "./attempt.js";
+import { CREDIT_CHECK_DELAY_MILLIS, isIndependentOfCredits } from "./batch_credits.js";
 import { BatchSchedule } from "./batch_schedule.js";
 import { OutcomeUnknownError } from "./errors.js";
 import { BATCH_PATH, MAX_BATCH_LINES, checkTimeout, runWithTimeout, waitMillis } from "./http.js";
@@ -48,6 +49,8 @@ class BatchCall {
     schedule;
     #groupSize;
     #aloneQueue = [];
+    #completion = new AbortController();
+    #latestChecks = Array.from({ length: MAX_CONCURRENT_GROUPS }, () => Promise.resolve());
     #aloneCount = 0;
     #groupCount = 0;
     #signalChange = () => { };
@@ -74,6 +77,21 @@ class BatchCall {
             this.#groupCount++;
             void new PaymentGroup(this, group).awaitResults().then(() => (this.#groupCount--, this.#signalChange()));
         }
+        this.#completion.abort();
+    }
+    async checkCreditDependence(debit) {
+        const signal = AbortSignal.any([this.#completion.signal]);
+        if (this.schedule.listCreditsIfWaiting(debit))
+            await waitMillis(CREDIT_CHECK_DELAY_MILLIS, signal);
+        if (!this.schedule.listCreditsIfWaiting(debit))
+            return;
+        this.#latestChecks.push(this.#latestChecks.shift().then(async () => {
+            const credits = this.schedule.listCreditsIfWaiting(debit);
+            if (!credits || !(await isIndependentOfCredits(this.context, debit.signed, credits, signal)))
+                return;
+            this.schedule.ignoreCredits(debit);
+            this.#signalChange();
+        }));
     }
     settleMember(member, result, isUnknown, hasGap = false) {
         (member.result = result).catch(() => { });
@@ -138,6 +156,8 @@ class PaymentGroup {
         this.#open.delete(member);
         if (member.isAlone)
             call.submitAlone(member);
+        else if (answer.kind === "failed" || line.forgotten)
+            void call.checkCreditDependence(member);
     }
     async #sendRequest(gateway, waitMillis, signal, restartTimeout, isLowPriority) {
         const { link, attestors } = this.call.context;

@@ -21,7 +21,7 @@ export class BatchSchedule {
             orderedCounts.set(payer, count + 1);
             ordered.order = index;
             if (payee !== payer)
-                for (const list of [payee.credits, payee.deposits])
+                for (const list of [payee.credits, payee.allCredits, payee.deposits])
                     list.push(ordered);
         }
     }
@@ -66,6 +66,14 @@ export class BatchSchedule {
                 payer.defersNothing = payer.debits.reduce((sum, { signed }) => sum + signed.amount, 0n) <= (await readBalance(address).catch(() => 0n));
         }));
     }
+    listCreditsIfWaiting(debit) {
+        const payer = this.#getPayer(debit);
+        return payer.blocker === debit && this.#waiting.has(payer) ? payer.allCredits : undefined;
+    }
+    ignoreCredits(debit) {
+        debit.ignoresCredits = true;
+        this.#releaseIfFunded(this.#getPayer(debit));
+    }
     #holdForCredits(debit) {
         const payer = this.#getPayer(debit);
         payer.blocker = debit;
@@ -95,7 +103,7 @@ export class BatchSchedule {
         this.#releaseIfFunded(payee);
     }
     hasUnknownCredit(debit) {
-        return Boolean(this.#getPayer(debit).hasUnknownCredit || (debit.isTooSmall && this.#getPayee(debit).hasUnknownCredit));
+        return Boolean((this.#getPayer(debit).hasUnknownCredit && !debit.ignoresCredits) || (debit.isTooSmall && this.#getPayee(debit).hasUnknownCredit));
     }
     breakCycles() {
         for (const account of this.#waiting) {
@@ -145,7 +153,7 @@ export class BatchSchedule {
     #getAccount(address) {
         const key = address.toLowerCase();
         if (!this.#accounts.has(key))
-            this.#accounts.set(key, { debits: [], credits: [], settledCreditCount: 0, deposits: [], held: [] });
+            this.#accounts.set(key, { debits: [], credits: [], allCredits: [], settledCreditCount: 0, deposits: [], held: [] });
         return this.#accounts.get(key);
     }
     #getPayer(debit) {
@@ -166,7 +174,8 @@ export class BatchSchedule {
         const { deposits } = this.#getPayee(debit);
         while (deposits.at(-1)?.isSettled || deposits.at(-1)?.isTooSmall)
             deposits.pop();
-        return [findUnsettled(this.#getPayer(debit).credits), debit.isTooSmall ? deposits.at(-1) : undefined].find((credit) => credit && (credit.order < debit.order || (!debit.isOrderStrict && !debit.isDeferred)));
+        const awaitsCredits = !debit.ignoresCredits || debit.isDeferred;
+        return [awaitsCredits ? findUnsettled(this.#getPayer(debit).credits) : undefined, debit.isTooSmall ? deposits.at(-1) : undefined].find((credit) => credit && (credit.order < debit.order || (!debit.isOrderStrict && !debit.isDeferred)));
     }
     #canSucceed(debit) {
         return debit.knownCreditCount < this.#getPayer(debit).settledCreditCount || (debit.isTooSmall === true && debit.knownDepositCount < this.#getPayee(debit).settledCreditCount);
