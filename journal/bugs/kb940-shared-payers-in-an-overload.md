@@ -10,10 +10,19 @@ Each answer about a gap counted as a failure, so the waiting payments held the r
 **What remains.** While the overload lasts, a payer's payments still wait for each rejected one in turn. If a gateway rejects every second payment throughout, the median run leaves 208 of 320 unknown, and 5 with separate payers.
 The benchmark was not repeated.
 
-**A prototype that works, not merged.** The Go client lists its open submissions. Before each `Poll`, a submission tells its `Attempt` whether it has a payer's lowest open sequence number, while another has a higher one.
-If so, and no request of it is open, it skips `isRetryHeld`, the budget and `nextSendTime`, but still waits for the gateway's `retryTime`. Each answer to a group, and the end of a submission, wakes all submissions.
+**Failed attempt.** Both SDKs indexed their running batches by payer. A submission that had a payer's lowest open sequence number, while another call had a higher one, was repeated after each `Retry-After`. It skipped the hold of [KB24](kb24-collapse-under-overload.md) and the budget, unless the links were full.
 
-In two runs of the expected failure, 0 of 1,600 payments of shared payers stayed unknown, and 5 of separate ones. All other tests of `client` and `failover` passed.
-It still needs an index by payer, because its search is quadratic, and the TypeScript SDK. The exempt retries weaken the hold of [KB24](kb24-collapse-under-overload.md), and their effect on the goodput was not measured.
+That solves the expected failure: in 100 runs, a median of 4 and at most 53 of 1,600 payments of shared payers stayed unknown. In a TypeScript port of that test, 0 of 320 did, and 148 before.
+It did not help on real processes. A second variant, in Go, exempted a payment only once a gateway had reported the other call behind a gap, and passed the test too.
+The command was `bench --validators 5 --wallets 50000 --batch 64 --timeout 8s --warm-up 2s`, on two cores of a busy machine. A patch gave all calls to one client where stated. The cells have the final payments of alternating runs, in thousands:
+
+| Load | Variant | Without it | With it |
+|---|---|---|---|
+| 18,000/s for 12 s | First | 62, 52, 39, 54, 42 | 39, 37, 50, 41, 40 |
+| The same, one client | First | 38, 51 | 42, 49 |
+| 13,000/s for 10 s | Second | 59, 75, 70 | 62, 72, 92 |
+| The same, one client | Second | 88, 71, 78 | 59, 74, 88 |
+
+The runs show no gain beyond their noise, and the first variant may cost goodput. So neither was kept. They also could not help calls of different clients.
 
 **Tests.** `TestBatchesOfSharedPayersHaveOutcomesAfterAnOverload` and `overload.test.js`. `TestBatchesOfSharedPayersHaveOutcomesDuringAnOverload` is expected to fail. No seed fixes the order of goroutines, so it has a margin of a factor of five on each side.
