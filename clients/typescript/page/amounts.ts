@@ -28,6 +28,12 @@ export function computeTip(sale: StoredSale): bigint {
   return minAmount === undefined ? 0n : addAmounts(listPaidPayments(sale).map(({ amount }) => (amount > minAmount ? amount - minAmount : 0n)));
 }
 
+/** Returns the part of computePaidAmount that the balance in checkpoint lacks. A payment without a stored epoch counts as included. */
+export function computeUncertifiedAmount(sale: StoredSale, checkpoint: number): bigint {
+  const epochs = { ...(sale.payment && { [getPaymentKey(sale.payment)]: sale.epoch }), ...sale.walletEpochs };
+  return addAmounts(listPaidPayments(sale).filter((payment) => (epochs[getPaymentKey(payment)] ?? 0) > checkpoint).map(({ amount }) => amount));
+}
+
 export function computePaidAmount(sale: StoredSale): bigint {
   return addAmounts([...listOtherAmounts(sale), BigInt(countFinalPayments(sale)) * sale.request.amount, computeTip(sale)]);
 }

@@ -43,14 +43,14 @@ async function watchNetwork(devnet: Devnet, store: Store, watcher: Watcher, shop
       continue;
     }
     // No sale is ruled out while money can be unverified, and the warning names only money that certainly is.
-    const unverifiedAmount = computeUnverifiedAmount(account.balance + refunded.maxAmount, sales);
-    const unmatchedAmount = computeUnmatchedAmount(computeUnverifiedAmount(account.balance + refunded.minAmount, sales), sales);
+    const unverifiedAmount = computeUnverifiedAmount(account.balance + refunded.maxAmount, checkpoint, sales);
+    const unmatchedAmount = computeUnmatchedAmount(computeUnverifiedAmount(account.balance + refunded.minAmount, checkpoint, sales), sales);
     const [previous, durationMillis] = [watcher.balanceCheck, performance.now() - startMillis];
     // A balance that lacks recent payments can reveal an unverified payment, but cannot rule one out.
     watcher.balanceCheck = account.pendingCheckpoint > 0
       ? { timeMillis: previous.timeMillis, durationMillis, unverifiedAmount: unverifiedAmount > previous.unverifiedAmount ? unverifiedAmount : previous.unverifiedAmount, hasFailed: false }
       : { timeMillis, durationMillis, unverifiedAmount, hasFailed: false };
-    const isSearched = unverifiedAmount > 0n && watcher.searchSales(account.balance + refunded.maxAmount, checkpoint);
+    const isSearched = unverifiedAmount > 0n && watcher.searchSales(account.balance + refunded.maxAmount, checkpoint, unverifiedAmount);
     getElement("unmatched-warning").hidden = unmatchedAmount <= 0n || !isSearched || formatAmount(unmatchedAmount) === localStorage.getItem(dismissalKey);
     if (unmatchedAmount > 0n) setText(getElement("unmatched-amount"), formatAmount(unmatchedAmount));
   }

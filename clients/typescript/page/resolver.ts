@@ -70,10 +70,10 @@ export class Resolver {
     };
     const isExpired = this.devnet.needsExpiryVoid(sale.payment!);
     try {
-      const { status } = run.isCancellation || isExpired
+      const { status, epoch } = run.isCancellation || isExpired
         ? await client.cancelPayment(sale.payment!, { secret: sale.secret }, { timeoutMillis, signal })
         : await client.submitPayment(sale.payment!, sale.request, { timeoutMillis, signal, onNotice });
-      return { outcome: status };
+      return { outcome: status, ...(status === "final" && { epoch }) };
     } catch (error) {
       if (error instanceof RefusedError) return { outcome: "refused", cause: isExpired ? "expired" : error instanceof DeclinedError ? error.code : error.reason };
       if (!(error instanceof OutcomeUnknownError)) console.error(error);

@@ -1,5 +1,5 @@
 // The page's durable state, in one IndexedDB database per network. All tabs of a browser share it.
-import type { Payment, PaymentRequest, SignedPayment } from "../src/index.js";
+import type { Payment, PaymentRequest, ReceivedPayment, SignedPayment } from "../src/index.js";
 import { computePaidAmount, getPaymentKey } from "./amounts.js";
 import { createSeed } from "./seed.js";
 
@@ -28,6 +28,8 @@ export interface StoredSale {
   cause?: string;
   /** Verified and irrevocable. "duplicate" means that another payment of the same customer has paid the sale. */
   outcome?: "final" | "refused" | "duplicate";
+  /** The epoch of payment, if its outcome is "final". */
+  epoch?: number;
   /** The time to the outcome, if the first submission got it. */
   latencyMillis?: number;
   /** The coins of the verified final payments that wallets have submitted themselves, or the IDs of ranged ones. */
@@ -36,6 +38,8 @@ export interface StoredSale {
   otherAmounts?: Record<string, bigint>;
   /** The payments of walletCoins and otherAmounts, by getPaymentKey. */
   walletPayments?: Record<string, Payment>;
+  /** The epochs of walletPayments, by getPaymentKey. */
+  walletEpochs?: Record<string, number>;
   refunds?: StoredRefund[];
 }
 
@@ -63,8 +67,9 @@ function awaitRequest<T>(request: IDBRequest<T>): Promise<T> {
   });
 }
 
-function addWalletPayment(sale: StoredSale, payment: Payment): StoredSale {
-  return { ...sale, walletPayments: { ...sale.walletPayments, [getPaymentKey(payment)]: payment } };
+function addWalletPayment(sale: StoredSale, { payment, epoch }: ReceivedPayment): StoredSale {
+  const key = getPaymentKey(payment);
+  return { ...sale, walletPayments: { ...sale.walletPayments, [key]: payment }, walletEpochs: { ...sale.walletEpochs, [key]: epoch } };
 }
 
 export class Store {
@@ -109,15 +114,16 @@ export class Store {
   }
 
   /** Adds the result of getCoin, unless that is undefined, to the walletCoins of the stored sale. */
-  async addWalletCoin(payment: Payment, getCoin: (sale: StoredSale) => string | undefined): Promise<void> {
-    await this.changeSale(payment.reference, (sale) => {
+  async addWalletCoin(received: ReceivedPayment, getCoin: (sale: StoredSale) => string | undefined): Promise<void> {
+    await this.changeSale(received.payment.reference, (sale) => {
       const coin = getCoin(sale);
-      return coin ? { ...addWalletPayment(sale, payment), walletCoins: [...new Set([...(sale.walletCoins ?? []), coin])] } : {};
+      return coin ? { ...addWalletPayment(sale, received), walletCoins: [...new Set([...(sale.walletCoins ?? []), coin])] } : {};
     });
   }
 
-  async addOtherAmount(payment: Payment, paymentId: string): Promise<void> {
-    await this.changeSale(payment.reference, (sale) => ({ ...addWalletPayment(sale, payment), otherAmounts: { ...sale.otherAmounts, [paymentId]: payment.amount } }));
+  async addOtherAmount(received: ReceivedPayment): Promise<void> {
+    const { payment, paymentId } = received;
+    await this.changeSale(payment.reference, (sale) => ({ ...addWalletPayment(sale, received), otherAmounts: { ...sale.otherAmounts, [paymentId]: payment.amount } }));
   }
 
   /** Replaces the refunds of the stored sale atomically. */

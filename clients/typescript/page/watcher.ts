@@ -1,6 +1,6 @@
 import { waitMillis } from "../src/http.js";
 import { type Client, NoPaymentError, type ReceivedPayment, encodePayment } from "../src/index.js";
-import { computePaidAmount } from "./amounts.js";
+import { computePaidAmount, computeUncertifiedAmount } from "./amounts.js";
 import { type BalanceCheck, isUnresolved } from "./status.js";
 import type { Store, StoredSale } from "./store.js";
 
@@ -16,9 +16,9 @@ const SEARCH_INTERVAL_MILLIS = 10_000;
 const SEARCH_SLICE_MILLIS = 10_000;
 const MAX_SEARCHED_SALES = 100;
 
-/** Returns the part of balance, which includes the refunds, that no verified payment accounts for. Read balance before sales. */
-export function computeUnverifiedAmount(balance: bigint, sales: StoredSale[]): bigint {
-  return sales.reduce((rest, sale) => rest - computePaidAmount(sale), balance);
+/** Returns the part of balance, which includes the refunds, that no verified payment up to checkpoint accounts for. Read balance before sales. */
+export function computeUnverifiedAmount(balance: bigint, checkpoint: number, sales: StoredSale[]): bigint {
+  return sales.reduce((rest, sale) => rest - computePaidAmount(sale) + computeUncertifiedAmount(sale, checkpoint), balance);
 }
 
 /** Returns the part of unverifiedAmount that the payments without an outcome cannot account for either. */
@@ -36,7 +36,8 @@ function ignoreNoPayment(error: unknown): [] {
 export class Watcher {
   balanceCheck: BalanceCheck = { timeMillis: 0, durationMillis: 0, unverifiedAmount: 0n, hasFailed: false };
   #watched: { reference: string; controller: AbortController } | undefined;
-  #search = { balance: -1n, endMillis: 0, isRunning: false };
+  /** remainingAmount is the part of balance that the latest search has left unverified. */
+  #search = { balance: -1n, remainingAmount: -1n, endMillis: 0, isRunning: false };
   /** The unverified amount of which all gateways have denied that it pays the sale with that reference. */
   readonly #foreignAmounts = new Map<string, bigint>();
 
@@ -71,28 +72,30 @@ export class Watcher {
     }
   }
 
-  /** Starts a search of the newest sales for a part of balance that is unverified, and reports whether one has ended for that balance. */
-  searchSales(balance: bigint, checkpoint: number): boolean {
+  /** Starts a search of the newest sales for a part of balance that is unverified, and reports whether one has ended for that balance or for that part. */
+  searchSales(balance: bigint, checkpoint: number, unverifiedAmount: bigint): boolean {
     const search = this.#search;
-    const hasEnded = search.balance === balance;
+    const hasEnded = search.balance === balance || search.remainingAmount === unverifiedAmount;
     if (!search.isRunning && (!hasEnded || performance.now() > search.endMillis + SEARCH_INTERVAL_MILLIS)) {
       search.isRunning = true;
-      void this.#runSearch(balance, checkpoint).catch(console.error).then(() => (this.#search = { balance, endMillis: performance.now(), isRunning: false }));
+      void this.#runSearch(balance, checkpoint).catch(console.error).then((remainingAmount) => (this.#search = { balance, remainingAmount: remainingAmount ?? -1n, endMillis: performance.now(), isRunning: false }));
     }
     return hasEnded;
   }
 
-  async #runSearch(balance: bigint, checkpoint: number): Promise<void> {
+  /** Returns the part of balance that is still unverified. */
+  async #runSearch(balance: bigint, checkpoint: number): Promise<bigint> {
     const remainingSales = (await this.store.listSales()).slice(0, MAX_SEARCHED_SALES);
     remainingSales.sort((left, right) => Number(computePaidAmount(left) > 0n) - Number(computePaidAmount(right) > 0n));
     while (remainingSales.length > 0) await navigator.locks.request("retry", () => this.#searchSlice(balance, checkpoint, remainingSales));
+    return computeUnverifiedAmount(balance, checkpoint, await this.store.listSales());
   }
 
   /** Removes the sales that it has searched from remainingSales. */
   async #searchSlice(balance: bigint, checkpoint: number, remainingSales: StoredSale[]): Promise<void> {
     for (const endMillis = performance.now() + SEARCH_SLICE_MILLIS; remainingSales.length > 0 && performance.now() < endMillis; ) {
       const { request } = remainingSales.shift()!;
-      const unverifiedAmount = computeUnverifiedAmount(balance, await this.store.listSales());
+      const unverifiedAmount = computeUnverifiedAmount(balance, checkpoint, await this.store.listSales());
       if (unverifiedAmount <= 0n) continue;
       const timeoutMillis = SEARCH_TIMEOUT_MILLIS + SEARCH_ROUND_TRIPS * this.balanceCheck.durationMillis;
       const isUnpaid = request.lastEpoch !== undefined && (await this.client.checkUnpaid({ ...request, minAmount: 1n }, checkpoint, { timeoutMillis }).then(() => true, () => false));
@@ -103,13 +106,14 @@ export class Watcher {
 
   /** After a failed write, the next watch or search gets the payment again. */
   async #storePayments(request: StoredSale["request"], timeoutMillis: number, signal?: AbortSignal, fanout = FANOUT): Promise<void> {
-    const onUnmatched = ({ payment, paymentId }: ReceivedPayment) => void this.store.addOtherAmount(payment, paymentId).catch(console.error);
+    const onUnmatched = (received: ReceivedPayment) => void this.store.addOtherAmount(received).catch(console.error);
     const onPayment = (received: ReceivedPayment) => void this.#storePayment(received).catch(console.error);
     await this.client.watchPayments(request, onPayment, { timeoutMillis, signal, fanout, onUnmatched }).catch(ignoreNoPayment);
   }
 
-  async #storePayment({ payment, paymentId }: ReceivedPayment): Promise<void> {
-    await this.store.addWalletCoin(payment, (sale) => {
+  async #storePayment(received: ReceivedPayment): Promise<void> {
+    const { payment, paymentId } = received;
+    await this.store.addWalletCoin(received, (sale) => {
       // The resolver stores the outcome of the sale's own payment.
       if (sale.payment && `${encodePayment(this.networkId, sale.payment)}` === `${encodePayment(this.networkId, payment)}`) return undefined;
       return payment.ranged ? paymentId : `${payment.payer}/${payment.sequence}`;

@@ -362,6 +362,30 @@ test("a sale without an outcome hides neither another sale's payment nor unmatch
   await waitForText("#unmatched-warning:visible", /^0.50 of it/, shop);
 }));
 
+test("KB2422: payments after the checkpoint of the balance hide neither an earlier payment nor unmatched money", () => runWithNewShop(async (shop) => {
+  const lateRequest = parseRequest(await shop.textContent("#uri"));
+  const isShopProof = (url) => url.pathname.includes(`/v1/accounts/${lateRequest.payee}/proof`);
+  await createSale("Wallet", "20", shop);
+  await shop.route(isShopProof, (route) => route.abort());
+  await waitForText("#balance", "unavailable", shop);
+  const epochs = await Promise.all([lateRequest, { ...lateRequest, amount: 50n, reference: createReference() }].map(async (request) => {
+    const payer = await Key.deriveTestWallet(nextWalletIndex++);
+    return (await client.submitPayment(await payer.signPayment(network.id, { ...request, sequence: 0n }), request)).epoch;
+  }));
+  const { gateway, checkpoint } = await client.getCertifiedAccount(lateRequest.payee, { minCheckpoint: Math.max(...epochs), timeoutMillis: 30_000 });
+  const proof = await (await fetch(`${gateway}/v1/accounts/${lateRequest.payee}/proof?min_checkpoint=${checkpoint.number}`)).json();
+  payFromNewWallet(await shop.textContent("#uri"));
+  await waitForRow("Wallet", "final", shop);
+  await createSale("Button", "20", shop);
+  await shop.click("#pay");
+  await waitForRow("Button", "final", shop);
+  // As at a busy till, each balance lacks the newest payments.
+  await shop.route(isShopProof, (route) => route.fulfill({ json: proof }));
+  await waitForText("#balance", /^4.00$/, shop);
+  await waitForRow("Flat white", "final", shop);
+  await waitForText("#unmatched-warning:visible", /^0.50 of it/, shop);
+}));
+
 test("a payment with a tip is shown with its sale, also while the page shows another", () => runWithNewShop(async (shop) => {
   const uri = await shop.textContent("#uri");
   payFromNewWallet(uri.replace("amount=3.50", "amount=4.00"));

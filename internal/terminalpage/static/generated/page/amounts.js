@@ -16,6 +16,10 @@ export function computeTip(sale) {
     const { minAmount } = sale.request;
     return minAmount === undefined ? 0n : addAmounts(listPaidPayments(sale).map(({ amount }) => (amount > minAmount ? amount - minAmount : 0n)));
 }
+export function computeUncertifiedAmount(sale, checkpoint) {
+    const epochs = { ...(sale.payment && { [getPaymentKey(sale.payment)]: sale.epoch }), ...sale.walletEpochs };
+    return addAmounts(listPaidPayments(sale).filter((payment) => (epochs[getPaymentKey(payment)] ?? 0) > checkpoint).map(({ amount }) => amount));
+}
 export function computePaidAmount(sale) {
     return addAmounts([...listOtherAmounts(sale), BigInt(countFinalPayments(sale)) * sale.request.amount, computeTip(sale)]);
 }

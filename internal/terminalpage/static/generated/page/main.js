@@ -38,13 +38,13 @@ async function watchNetwork(devnet, store, watcher, shopAddress) {
             watcher.balanceCheck.hasFailed = false;
             continue;
         }
-        const unverifiedAmount = computeUnverifiedAmount(account.balance + refunded.maxAmount, sales);
-        const unmatchedAmount = computeUnmatchedAmount(computeUnverifiedAmount(account.balance + refunded.minAmount, sales), sales);
+        const unverifiedAmount = computeUnverifiedAmount(account.balance + refunded.maxAmount, checkpoint, sales);
+        const unmatchedAmount = computeUnmatchedAmount(computeUnverifiedAmount(account.balance + refunded.minAmount, checkpoint, sales), sales);
         const [previous, durationMillis] = [watcher.balanceCheck, performance.now() - startMillis];
         watcher.balanceCheck = account.pendingCheckpoint > 0
             ? { timeMillis: previous.timeMillis, durationMillis, unverifiedAmount: unverifiedAmount > previous.unverifiedAmount ? unverifiedAmount : previous.unverifiedAmount, hasFailed: false }
             : { timeMillis, durationMillis, unverifiedAmount, hasFailed: false };
-        const isSearched = unverifiedAmount > 0n && watcher.searchSales(account.balance + refunded.maxAmount, checkpoint);
+        const isSearched = unverifiedAmount > 0n && watcher.searchSales(account.balance + refunded.maxAmount, checkpoint, unverifiedAmount);
         getElement("unmatched-warning").hidden = unmatchedAmount <= 0n || !isSearched || formatAmount(unmatchedAmount) === localStorage.getItem(dismissalKey);
         if (unmatchedAmount > 0n)
             setText(getElement("unmatched-amount"), formatAmount(unmatchedAmount));

@@ -7,8 +7,9 @@ function awaitRequest(request) {
         request.onerror = () => reject(request.error);
     });
 }
-function addWalletPayment(sale, payment) {
-    return { ...sale, walletPayments: { ...sale.walletPayments, [getPaymentKey(payment)]: payment } };
+function addWalletPayment(sale, { payment, epoch }) {
+    const key = getPaymentKey(payment);
+    return { ...sale, walletPayments: { ...sale.walletPayments, [key]: payment }, walletEpochs: { ...sale.walletEpochs, [key]: epoch } };
 }
 export class Store {
     database;
@@ -44,14 +45,15 @@ export class Store {
     updateSale(reference, getChange) {
         return this.changeSale(reference, (sale) => (sale.outcome ? {} : getChange(sale)));
     }
-    async addWalletCoin(payment, getCoin) {
-        await this.changeSale(payment.reference, (sale) => {
+    async addWalletCoin(received, getCoin) {
+        await this.changeSale(received.payment.reference, (sale) => {
             const coin = getCoin(sale);
-            return coin ? { ...addWalletPayment(sale, payment), walletCoins: [...new Set([...(sale.walletCoins ?? []), coin])] } : {};
+            return coin ? { ...addWalletPayment(sale, received), walletCoins: [...new Set([...(sale.walletCoins ?? []), coin])] } : {};
         });
     }
-    async addOtherAmount(payment, paymentId) {
-        await this.changeSale(payment.reference, (sale) => ({ ...addWalletPayment(sale, payment), otherAmounts: { ...sale.otherAmounts, [paymentId]: payment.amount } }));
+    async addOtherAmount(received) {
+        const { payment, paymentId } = received;
+        await this.changeSale(payment.reference, (sale) => ({ ...addWalletPayment(sale, received), otherAmounts: { ...sale.otherAmounts, [paymentId]: payment.amount } }));
     }
     updateRefunds(reference, getRefunds) {
         return this.changeSale(reference, (sale) => ({ refunds: getRefunds(sale) }));

@@ -1,6 +1,6 @@
 import { waitMillis } from "../src/http.js";
 import { NoPaymentError, encodePayment } from "../src/index.js";
-import { computePaidAmount } from "./amounts.js";
+import { computePaidAmount, computeUncertifiedAmount } from "./amounts.js";
 import { isUnresolved } from "./status.js";
 const FANOUT = 2;
 const WATCH_LOCKS = [{ name: "watch", fanout: FANOUT }, { name: "second-watch", fanout: 1 }];
@@ -10,8 +10,8 @@ const SEARCH_ROUND_TRIPS = 4;
 const SEARCH_INTERVAL_MILLIS = 10_000;
 const SEARCH_SLICE_MILLIS = 10_000;
 const MAX_SEARCHED_SALES = 100;
-export function computeUnverifiedAmount(balance, sales) {
-    return sales.reduce((rest, sale) => rest - computePaidAmount(sale), balance);
+export function computeUnverifiedAmount(balance, checkpoint, sales) {
+    return sales.reduce((rest, sale) => rest - computePaidAmount(sale) + computeUncertifiedAmount(sale, checkpoint), balance);
 }
 export function computeUnmatchedAmount(unverifiedAmount, sales) {
     const candidates = sales.filter((sale) => isUnresolved(sale) && sale.request.amount <= unverifiedAmount);
@@ -28,7 +28,7 @@ export class Watcher {
     store;
     balanceCheck = { timeMillis: 0, durationMillis: 0, unverifiedAmount: 0n, hasFailed: false };
     #watched;
-    #search = { balance: -1n, endMillis: 0, isRunning: false };
+    #search = { balance: -1n, remainingAmount: -1n, endMillis: 0, isRunning: false };
     #foreignAmounts = new Map();
     constructor(client, networkId, store) {
         this.client = client;
@@ -62,12 +62,12 @@ export class Watcher {
             }).catch(ignoreNoPayment)));
         }
     }
-    searchSales(balance, checkpoint) {
+    searchSales(balance, checkpoint, unverifiedAmount) {
         const search = this.#search;
-        const hasEnded = search.balance === balance;
+        const hasEnded = search.balance === balance || search.remainingAmount === unverifiedAmount;
         if (!search.isRunning && (!hasEnded || performance.now() > search.endMillis + SEARCH_INTERVAL_MILLIS)) {
             search.isRunning = true;
-            void this.#runSearch(balance, checkpoint).catch(console.error).then(() => (this.#search = { balance, endMillis: performance.now(), isRunning: false }));
+            void this.#runSearch(balance, checkpoint).catch(console.error).then((remainingAmount) => (this.#search = { balance, remainingAmount: remainingAmount ?? -1n, endMillis: performance.now(), isRunning: false }));
         }
         return hasEnded;
     }
@@ -76,11 +76,12 @@ export class Watcher {
         remainingSales.sort((left, right) => Number(computePaidAmount(left) > 0n) - Number(computePaidAmount(right) > 0n));
         while (remainingSales.length > 0)
             await navigator.locks.request("retry", () => this.#searchSlice(balance, checkpoint, remainingSales));
+        return computeUnverifiedAmount(balance, checkpoint, await this.store.listSales());
     }
     async #searchSlice(balance, checkpoint, remainingSales) {
         for (const endMillis = performance.now() + SEARCH_SLICE_MILLIS; remainingSales.length > 0 && performance.now() < endMillis;) {
             const { request } = remainingSales.shift();
-            const unverifiedAmount = computeUnverifiedAmount(balance, await this.store.listSales());
+            const unverifiedAmount = computeUnverifiedAmount(balance, checkpoint, await this.store.listSales());
             if (unverifiedAmount <= 0n)
                 continue;
             const timeoutMillis = SEARCH_TIMEOUT_MILLIS + SEARCH_ROUND_TRIPS * this.balanceCheck.durationMillis;
@@ -92,12 +93,13 @@ export class Watcher {
         }
     }
     async #storePayments(request, timeoutMillis, signal, fanout = FANOUT) {
-        const onUnmatched = ({ payment, paymentId }) => void this.store.addOtherAmount(payment, paymentId).catch(console.error);
+        const onUnmatched = (received) => void this.store.addOtherAmount(received).catch(console.error);
         const onPayment = (received) => void this.#storePayment(received).catch(console.error);
         await this.client.watchPayments(request, onPayment, { timeoutMillis, signal, fanout, onUnmatched }).catch(ignoreNoPayment);
     }
-    async #storePayment({ payment, paymentId }) {
-        await this.store.addWalletCoin(payment, (sale) => {
+    async #storePayment(received) {
+        const { payment, paymentId } = received;
+        await this.store.addWalletCoin(received, (sale) => {
             if (sale.payment && `${encodePayment(this.networkId, sale.payment)}` === `${encodePayment(this.networkId, payment)}`)
                 return undefined;
             return payment.ranged ? paymentId : `${payment.payer}/${payment.sequence}`;
