@@ -82,7 +82,7 @@ func (r Request) FormatURI() string {
 func (r Request) FormatURIWith(fields map[string]string) (string, error) {
 	uri := r.FormatURI()
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		if name == "" || slices.Contains(requestParameters, name) || strings.HasPrefix(name, requiredPrefix) {
+		if !isOptionalField(name) {
 			return "", fmt.Errorf("%q is not the name of an optional field", name)
 		}
 		uri += "&" + escapeParameter(name) + "=" + escapeParameter(fields[name])
@@ -116,6 +116,32 @@ func ParseRequest(uri string) (Request, error) {
 // RFC 3986 gives "+" and ";" no special meaning, and a time offset contains "+".
 var queryLiterals = regexp.MustCompile(`%[[:xdigit:]]{2}|[%+;]`)
 
+func parseQuery(query string) (url.Values, error) {
+	return url.ParseQuery(queryLiterals.ReplaceAllStringFunc(query, func(match string) string {
+		if len(match) > 1 {
+			return match
+		}
+		return url.QueryEscape(match)
+	}))
+}
+
+// ParseOptionalFields returns the fields that FormatURIWith has added to uri. Of a repeated field, it returns the first value.
+func ParseOptionalFields(uri string) (map[string]string, error) {
+	_, query, _ := strings.Cut(strings.TrimSpace(uri), "?")
+	values, err := parseQuery(query)
+	fields := map[string]string{}
+	for name := range values {
+		if isOptionalField(name) {
+			fields[name] = values.Get(name)
+		}
+	}
+	return fields, err
+}
+
+func isOptionalField(name string) bool {
+	return name != "" && !slices.Contains(requestParameters, name) && !strings.HasPrefix(name, requiredPrefix)
+}
+
 func parseRequest(uri string) (request Request, err error) {
 	scheme, rest, _ := strings.Cut(uri, ":")
 	if !strings.EqualFold(scheme, RequestScheme) {
@@ -125,12 +151,7 @@ func parseRequest(uri string) (request Request, err error) {
 	if request.Payee, err = ParseAddress(address); err != nil {
 		return request, &FieldError{"payee", err}
 	}
-	values, err := url.ParseQuery(queryLiterals.ReplaceAllStringFunc(query, func(match string) string {
-		if len(match) > 1 {
-			return match
-		}
-		return url.QueryEscape(match)
-	}))
+	values, err := parseQuery(query)
 	if err != nil {
 		return request, err
 	}

@@ -94,18 +94,31 @@ func (f *requestFlags) parseRequest() (request payment.Request, err error) {
 	return request, err
 }
 
+// parseFields returns the optional fields of --renew, with those of --field added or replacing them.
+func (f *requestFlags) parseFields() (map[string]string, error) {
+	fields, err := payment.ParseOptionalFields(f.sale.uri)
+	if err != nil {
+		return nil, err
+	}
+	flagNames := map[string]bool{}
+	for _, field := range f.fields {
+		name, value, hasValue := strings.Cut(field, "=")
+		if !hasValue || flagNames[name] {
+			return nil, cli.NewUsageError("--field is %.64q, expected NAME=VALUE with a new name", field)
+		}
+		fields[name], flagNames[name] = value, true
+	}
+	return fields, nil
+}
+
 func (f *requestFlags) runRequest(command *cobra.Command) error {
 	request, err := f.parseRequest()
 	if err != nil {
 		return err
 	}
-	fields := map[string]string{}
-	for _, field := range f.fields {
-		name, value, hasValue := strings.Cut(field, "=")
-		if _, isRepeated := fields[name]; !hasValue || isRepeated {
-			return cli.NewUsageError("--field is %.64q, expected NAME=VALUE with a new name", field)
-		}
-		fields[name] = value
+	fields, err := f.parseFields()
+	if err != nil {
+		return err
 	}
 	if f.sale.uri != "" {
 		request, err = renewRequest(command, &f.clientFlags, f.sale.uri, f.lifetime)

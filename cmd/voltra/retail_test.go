@@ -57,7 +57,9 @@ func (f *payerFixture) requireFailure(expectedCode int, expectedText string, arg
 
 // KB9
 func checkRenewal(f *payerFixture) {
-	renewed := f.requestPayment("--renew", f.requestPayment("--payee", f.shop, "--amount", "3.50", "--expires-in", "1s"))
+	expiring := f.requestPayment("--payee", f.shop, "--amount", "3.50", "--expires-in", "1s", "--field", "label=Tea & cake", "--field", "table=1")
+	renewed := f.requestPayment("--renew", expiring, "--field", "table=2")
+	require.Regexp(f, `&label=Tea%20%26%20cake&table=2$`, renewed) // KB2510
 	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "send", renewed, "--key", f.key)
 	request, err := payment.ParseRequest(renewed)
 	require.NoError(f, err)
