@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -137,9 +138,15 @@ func readSaleFile(command *cobra.Command, path, paymentID string) (sale payment.
 	if err != nil {
 		return sale, nil, err
 	}
-	if rows := decodeStatementRows(content); len(rows) > 0 {
+	var fields map[string]json.RawMessage // Their names show the format of a damaged file.
+	if err := json.NewDecoder(bytes.NewReader(content)).Decode(&fields); err != nil {
+		return sale, nil, fmt.Errorf("%s does not start with a JSON object: %w", path, err)
+	}
+	if rows, err := decodeStatementRows(content); len(rows) > 0 {
 		sale.Payment, err = selectStatementRow(rows, paymentID)
 		return sale, nil, err
+	} else if err != nil && (fields["payments"] != nil || fields["payment_id"] != nil) {
+		return sale, nil, fmt.Errorf("%s is not a valid statement: %w", path, err)
 	} else if paymentID != "" {
 		return sale, nil, cli.NewUsageError("--payment needs a request URI or the rows of a statement as SALE, and %s has none", path)
 	}
@@ -147,6 +154,8 @@ func readSaleFile(command *cobra.Command, path, paymentID string) (sale payment.
 		return sale, nil, cli.NewUsageError("%s proves only a payment ID, and names no payer; pass the output of 'statement list --json' with --payment", path)
 	} else if err == nil {
 		return *file.Payment, file.Receipt, nil
+	} else if fields["receipt"] != nil || fields["payment"] != nil {
+		return sale, nil, fmt.Errorf("%s is not a valid receipt: %w", path, err)
 	}
 	if err := json.Unmarshal(content, &sale); err != nil {
 		return sale, nil, fmt.Errorf("%s holds neither a receipt, a payment nor a row of a statement: %w", path, err)
@@ -154,15 +163,18 @@ func readSaleFile(command *cobra.Command, path, paymentID string) (sale payment.
 	return sale, nil, nil
 }
 
-// decodeStatementRows accepts one row, or the groups of 'statement list --json' and 'statement follow --json'. It returns none for other content.
-func decodeStatementRows(content []byte) (rows []client.HistoryEntry) {
+// decodeStatementRows accepts one row, or the groups of 'statement list --json' and 'statement follow --json'. It returns none for other content,
+// and the rows before an invalid value together with its error.
+func decodeStatementRows(content []byte) (rows []client.HistoryEntry, err error) {
 	for decoder := json.NewDecoder(bytes.NewReader(content)); ; {
 		var value struct {
 			client.HistoryEntry
 			Payments []client.HistoryEntry `json:"payments"`
 		}
-		if decoder.Decode(&value) != nil {
-			return rows
+		if err := decoder.Decode(&value); errors.Is(err, io.EOF) {
+			return rows, nil
+		} else if err != nil {
+			return rows, err
 		}
 		if rows = append(rows, value.Payments...); value.ExpiresAtSeconds != 0 {
 			rows = append(rows, value.HistoryEntry)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 
@@ -41,6 +42,14 @@ func checkRefundWithKey(f *payerFixture) {
 	require.NoError(f, err)
 	require.NoError(f, os.WriteFile(rowPath, row, 0o600))
 	f.requireFailure(cli.ExitUsage, "select one with --payment", "payment", "refund", listPath, "--key", f.getPath("shop.key"), "--id", "4")
+	// KB2511. The error is that of the decoder for the file's format.
+	for path, expectedText := range map[string]string{receiptPath: "is not a valid receipt: ", listPath: "is not a valid statement: ", rowPath: "is not a valid statement: "} {
+		content, err := os.ReadFile(path)
+		require.NoError(f, err)
+		damagedPath := f.getPath("damaged.json")
+		require.NoError(f, os.WriteFile(damagedPath, regexp.MustCompile(`("payment_id": ?")`).ReplaceAll(content, []byte("${1}z")), 0o600))
+		f.requireFailure(cli.ExitFailure, expectedText, "payment", "refund", damagedPath, "--key", f.getPath("shop.key"), "--id", "4")
+	}
 	// KB2264. The refund cancels no payment that the shop's key has signed for a later submission.
 	keptPath := f.getPath("kept.json")
 	f.requireExit(cli.ExitSuccess, f.addNetworkFlags([]string{"payment", "sign", "--payee", f.shop, "--amount", "0.01", "--key", f.getPath("shop.key"), "-o", keptPath})...)
