@@ -22,8 +22,10 @@ const (
 // Till names the origin of a refund.
 type Till struct {
 	Name string
-	// DailyLimit caps the sum of its refunds of each UTC day, in minor units. 0 sets no limit.
+	// DailyLimit caps the sum of its refunds of each UTC day, in minor units. 0 sets no limit, unless HasZeroLimit is set.
 	DailyLimit uint64
+	// HasZeroLimit makes a DailyLimit of 0 decline each new refund. The repeat of an earlier one still gets its outcome.
+	HasZeroLimit bool
 }
 
 // Refund pays refund.Amount to the payer of a verified sale, and returns like Send. A repeated call pays nothing, and has Result.IsRepeat.
@@ -151,7 +153,7 @@ func (w *Wallet) reserveRefund(entry *walletlog.RefundEntry, saleAmount uint64, 
 	err := w.refunds.ReserveRefund(entry, func(sums walletlog.RefundSums) bool {
 		if rest := saleAmount - sums.Sale; entry.Amount > rest {
 			decline = newExceededSaleError(entry.Amount, rest, saleAmount)
-		} else if rest := till.DailyLimit - min(sums.Till, till.DailyLimit); till.DailyLimit != 0 && entry.Amount > rest {
+		} else if rest := till.DailyLimit - min(sums.Till, till.DailyLimit); (till.DailyLimit != 0 || till.HasZeroLimit) && entry.Amount > rest {
 			decline = &DeclinedError{Code: CodeDailyLimitExceeded, Detail: fmt.Sprintf("the refund is %s, and till %s has %s left until midnight UTC",
 				payment.FormatAmount(entry.Amount), till.Name, payment.FormatAmount(rest))}
 		}

@@ -179,16 +179,30 @@ func TestConcurrentRefundsStayWithinBothCaps(t *testing.T) {
 			}
 			group.Wait()
 		}
-		refundConcurrently("a", Till{"first", 45}, CodeDailyLimitExceeded)
+		refundConcurrently("a", Till{Name: "first", DailyLimit: 45}, CodeDailyLimitExceeded)
 		f.requireDebit(t, 40)
 		wallet = f.reopenWallet(t, wallet, f.serveHonestly)
-		refundConcurrently("b", Till{"first", 45}, CodeDailyLimitExceeded)
+		refundConcurrently("b", Till{Name: "first", DailyLimit: 45}, CodeDailyLimitExceeded)
 		f.requireDebit(t, 40)
 		time.Sleep(24 * time.Hour)
-		refundConcurrently("c", Till{"first", 45}, CodeDailyLimitExceeded)
+		refundConcurrently("c", Till{Name: "first", DailyLimit: 45}, CodeDailyLimitExceeded)
 		f.requireDebit(t, 80)
-		refundConcurrently("d", Till{"second", 1000}, CodeRefundExceedsSale)
+		refundConcurrently("d", Till{Name: "second", DailyLimit: 1000}, CodeRefundExceedsSale)
 		f.requireDebit(t, 150)
+	})
+}
+
+// KB2512
+func TestZeroLimitDeclinesOnlyNewRefunds(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, till := f.openWallet(t, getWalletPath(t), f.serveHonestly), Till{Name: "first", HasZeroLimit: true}
+		requireRefund(t, wallet, f.newRefund(350, "a", 10), false)
+		_, result, err := wallet.RefundAtTill(t.Context(), f.newRefund(350, "a", 10), till)
+		require.NoError(t, err)
+		require.True(t, result.IsRepeat)
+		_, _, err = wallet.RefundAtTill(t.Context(), f.newRefund(350, "b", 1), till)
+		requireErrorText(t, err, CodeDailyLimitExceeded)
+		f.requireDebit(t, 10)
 	})
 }
 

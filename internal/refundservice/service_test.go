@@ -61,4 +61,9 @@ func TestOnlyAValidRequestOfAListedTillReachesTheWallet(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(service.TillDirectory, "till-1.json")))
 	requireStatus(http.StatusUnauthorized, token, body)
 	require.Equal(t, []client.Till{till}, wallet.tills)
+
+	// KB2512. Only the wallet can distinguish a new refund from the repeat of a paid one.
+	require.NoError(t, AddTill(service.TillDirectory, client.Till{Name: "till-1"}, storeToken))
+	requireStatus(http.StatusUnprocessableEntity, token, body)
+	require.Equal(t, client.Till{Name: "till-1", HasZeroLimit: true}, wallet.tills[1])
 }

@@ -77,8 +77,8 @@ func findTill(directory, token string) (client.Till, error) {
 		return client.Till{}, errUnknownToken
 	}
 	limit, err := payment.ParseAmount(file.DailyLimit)
-	if err != nil {
+	if err != nil && !errors.Is(err, payment.ErrZeroAmount) {
 		return client.Till{}, fmt.Errorf("%s: daily_limit: %w", path, err)
 	}
-	return client.Till{Name: name, DailyLimit: limit}, nil
+	return client.Till{Name: name, DailyLimit: limit, HasZeroLimit: limit == 0}, nil
 }
