@@ -79,6 +79,8 @@ type Wallet struct {
 	running  sync.WaitGroup // calls and background tasks
 	// keyTransfers is the set of the walletstate.SaleKey values that sendTransfer has sent. A shop can choose the same reference.
 	keyTransfers sync.Map
+	// These belong to the latest account read and to the latest search of a request.
+	readFailure, searchFailure queryFailure
 
 	mutex                        sync.Mutex // guards the following fields
 	log                          *walletlog.Log

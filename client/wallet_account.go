@@ -30,6 +30,7 @@ func (w *Wallet) collectAccountClaims(ctx context.Context) (read walletstate.Acc
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	claimCounts, wrongNetworkCount := map[walletstate.AccountReadEnded]int{}, 0
+	w.readFailure.clearError()
 	for answer := range queryGateways(ctx, c, func(gateway string) (payment.Account, error) {
 		return c.fetchAccount(ctx, gateway, w.config.Key.GetAddress())
 	}) {
@@ -39,6 +40,7 @@ func (w *Wallet) collectAccountClaims(ctx context.Context) (read walletstate.Acc
 			wrongNetworkCount++
 		}
 		if answer.err != nil {
+			w.readFailure.recordError(answer.err)
 			continue
 		}
 		claim := walletstate.AccountReadEnded{IsConnected: true, HasClaim: true, NextSequence: answer.value.NextSequence, IsAgreed: true, IsUnfunded: answer.value == payment.Account{}}

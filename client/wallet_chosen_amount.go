@@ -27,11 +27,13 @@ func (w *Wallet) searchRequest(ctx context.Context, request payment.Request, isS
 		requiredCount = c.countAbsenceReports()
 	}
 	reader, emptyCount, unprovenCount := saleReader{client: c, sale: sale}, 0, 0
+	w.searchFailure.clearError()
 	for answer := range queryWithFanout(ctx, c, max(queryFanout, requiredCount), func(gateway string) (*reportedPayment, error) {
 		return reader.fetchProvenPayment(ctx, gateway, query, func(claim *reportedPayment) bool {
 			return claim.Payment.Payer == w.GetAddress() && sale.acceptsAmount(claim.Payment.Amount) && (!isKeyCommand || hasSameExpiry(&claim.Payment))
 		})
 	}) {
+		w.searchFailure.recordError(answer.err)
 		switch found := answer.value; {
 		case answer.err != nil && (found == nil || ctx.Err() != nil):
 			continue

@@ -4,11 +4,31 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"voltra.dev/voltra/internal/walletstate"
 	"voltra.dev/voltra/payment"
 )
+
+// queryFailure holds the first error of a gateway in one query.
+type queryFailure struct{ first atomic.Pointer[error] }
+
+func (q *queryFailure) clearError() { q.first.Store(nil) }
+
+func (q *queryFailure) recordError(err error) {
+	if err != nil && !errors.Is(err, context.Canceled) {
+		q.first.CompareAndSwap(nil, &err)
+	}
+}
+
+// formatSuffix returns a suffix for an error message, which is empty if no gateway has failed.
+func (q *queryFailure) formatSuffix() string {
+	if err := q.first.Load(); err != nil {
+		return "; " + (*err).Error()
+	}
+	return ""
+}
 
 func (w *Wallet) acceptsRecord(record *walletstate.Record) bool {
 	return record.IsVerified || w.config.Client.config.TrustGateways
@@ -65,7 +85,7 @@ func (w *Wallet) describeFailure(ctx context.Context, reply *walletstate.Reply) 
 	case walletstate.FailureUnfunded:
 		return &DeclinedError{Code: "insufficient_funds", Detail: fmt.Sprintf("account %s has no balance", w.config.Key.GetAddress())}
 	case walletstate.FailureSequenceUnknown:
-		return errors.New("no payment was signed, because the sequence number is unavailable: the wallet file is new, the request has no last_epoch, and no gateway has reported the account")
+		return errors.New("no payment was signed, because the sequence number is unavailable: the wallet file is new, the request has no last_epoch, and no gateway has reported the account" + w.readFailure.formatSuffix())
 	case walletstate.FailureWrongNetwork:
 		return fmt.Errorf("no payment was signed: %w", ErrWrongNetwork)
 	case walletstate.FailureEarlierKept:
@@ -76,13 +96,13 @@ func (w *Wallet) describeFailure(ctx context.Context, reply *walletstate.Reply) 
 	case walletstate.FailureEarlierUncancelled:
 		return newBlockedError("is not cancelled yet")
 	case walletstate.FailureEarlierUnknown:
-		return &DeclinedError{Code: codeEarlierPending, Detail: "an earlier payment has no verified outcome yet, and the request has no last_epoch" + checks.describeClock()}
+		return &DeclinedError{Code: codeEarlierPending, Detail: "an earlier payment has no verified outcome yet, and the request has no last_epoch" + w.readFailure.formatSuffix() + checks.describeClock()}
 	case walletstate.FailureUnconfirmed:
 		return &DeclinedError{Code: CodeConfirmationRequired, Detail: "the account can have payments that this wallet file lacks, and the request has no last_epoch, so the ledger would not detect a second payment of it"}
 	case walletstate.FailureRenewalUnconfirmed:
 		return &DeclinedError{Code: CodeConfirmationRequired, Detail: "the account has a final payment with the payee and the reference of this request and another expiry, so the ledger would not detect a second payment"}
 	case walletstate.FailureAmountUnconfirmed:
-		const detail = "too few gateways have told whether another device of the account has paid this request, and the ledger would not detect a second payment with another amount"
+		detail := "too few gateways have told whether another device of the account has paid this request, and the ledger would not detect a second payment with another amount" + w.searchFailure.formatSuffix()
 		if reply.Record.State == walletstate.StatePending {
 			return &OutcomeUnknownError{PaymentID: w.computeID(signed), Cause: errors.New(detail + "; the payment is pending, and needs a confirmation to be returned again")}
 		}
@@ -96,7 +116,7 @@ func (w *Wallet) describeFailure(ctx context.Context, reply *walletstate.Reply) 
 	case walletstate.FailureContradicted:
 		return &OutcomeUnknownError{PaymentID: w.computeID(signed), Cause: errors.New("it was final, but the certified account lacks it, as after a restore of the network; repeat the call in a minute")}
 	case walletstate.FailureDistantLastEpoch:
-		cause := fmt.Errorf("last_epoch of the request is over %d epochs after the newest checkpoint that a gateway has proven before the timeout, so the payment might not be cancellable", payment.MaxLifetimeEpochs)
+		cause := fmt.Errorf("last_epoch of the request is over %d epochs after the newest checkpoint that a gateway has proven before the timeout, so the payment might not be cancellable%s", payment.MaxLifetimeEpochs, w.readFailure.formatSuffix())
 		if reply.Record.State == walletstate.StatePending {
 			return &OutcomeUnknownError{PaymentID: w.computeID(signed), Cause: cause}
 		}

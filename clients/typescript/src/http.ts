@@ -16,6 +16,9 @@ export const MAX_BATCH_LINES = 64;
 
 export class NotAGatewayError extends Error {}
 
+/** A failure of fetch whose message has the code of its cause, such as CERT_HAS_EXPIRED. Browsers disclose none. */
+export class ConnectionError extends TypeError {}
+
 export interface JsonResponse {
   status: number;
   body: Record<string, unknown>;
@@ -85,7 +88,10 @@ function parseLines(text: string): JsonResponse["body"] {
 /** Sends body with POST, or a GET without it. It follows no redirect and limits the size of the response. */
 export async function fetchJson(url: string, signal: AbortSignal, body?: string, onHeaders?: (status: number) => void, postHeaders = {}): Promise<JsonResponse> {
   const post = body === undefined ? {} : { method: "POST", body, headers: { "content-type": "application/json", ...postHeaders } };
-  const response = await fetch(url, { ...post, signal, redirect: "manual" });
+  const response = await fetch(url, { ...post, signal, redirect: "manual" }).catch((error) => {
+    const code = error instanceof TypeError && sanitizeCode((error.cause as { code?: unknown } | undefined)?.code);
+    throw code ? new ConnectionError(`fetch failed with ${code}`, { cause: error.cause }) : error;
+  });
   onHeaders?.(response.status);
   const text = response.body ? await readText(url, response.body, signal) : "";
   const { status, headers } = response;

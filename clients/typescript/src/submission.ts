@@ -3,7 +3,7 @@ import type { Attestors, OutcomeResponse } from "./attestors.js";
 import type { CertifiedRoots } from "./checkpoint.js";
 import type { Claim } from "./configuration.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError, TrustExpiredError } from "./errors.js";
-import { type JsonResponse, NotAGatewayError, checkTimeout, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
+import { ConnectionError, type JsonResponse, NotAGatewayError, checkTimeout, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import type { Network } from "./network.js";
 import { type Sale, type SignedPayment, computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
 import { type NetworkCheck, QUERY_HEDGE_DELAY_MILLIS } from "./query.js";
@@ -99,7 +99,7 @@ export function classifyStatus({ status, body, retryAfterMillis }: Pick<JsonResp
 }
 
 export function classifyException(error: unknown): Answer<never> {
-  return { kind: "failed", detail: error instanceof NotAGatewayError || error instanceof TrustExpiredError ? error.message : `the request failed with ${(error as Error).name}` };
+  return { kind: "failed", detail: error instanceof NotAGatewayError || error instanceof ConnectionError || error instanceof TrustExpiredError ? error.message : `the request failed with ${(error as Error).name}` };
 }
 
 /** Drives one payment to a verified outcome. */
@@ -343,7 +343,7 @@ export class Submission {
     const isFinal = claim.status === "final";
     const provenId = isFinal ? this.paymentId : await computeRivalId(network.id, this.signed, { ...(rival as object) });
     if (!isFinal && provenId === this.paymentId) throw new RangeError("the rival is the observed void itself");
-    const body = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => updater.fetchCertified(claim.gateway, `/v1/payments/${provenId}/receipt`, lookupSignal));
+    const body = await updater.fetchCertified(claim.gateway, `/v1/payments/${provenId}/receipt`, signal);
     const receipt = body as unknown as Receipt;
     await verifyInclusion(network, provenId, receipt, this.sale.lastEpoch);
     if (!isFinal && receipt.sequence !== undefined && BigInt(receipt.sequence) !== this.signed.sequence) throw new RangeError("the rival has spent another coin");

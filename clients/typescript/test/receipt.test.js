@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client, Network, parsePayment, verifyReceipt } from "../dist/index.js";
 import { verifyByZip215 } from "../dist/zip215.js";
 import { startGateways } from "./fixture.js";
@@ -80,6 +81,12 @@ test("a submission asks for the receipt if a claim has too few attestations", as
   const claim = { payment_id: receipt.payment_id, status: "final", epoch: 1, attestations };
   const gateways = await startGateways(context, [({ pathname }) => (pathname.endsWith("/receipt") ? receipt : claim)]);
   assert.equal((await new Client({ network, gateways }).submitPayment(payment, payment, { timeoutMillis: 3000 })).epoch, receipt.epoch);
+});
+
+test("KB2513: a submission waits for a receipt that takes over a second", async (context) => {
+  const claim = { payment_id: receipt.payment_id, status: "final", epoch: 1 };
+  const gateways = await startGateways(context, [({ pathname }) => (pathname.endsWith("/receipt") ? sleep(1100, receipt) : claim)]);
+  assert.equal((await new Client({ network, gateways }).submitPayment(payment, payment)).epoch, receipt.epoch);
 });
 
 test("ZIP-215 accepts an R of small order, which OpenSSL rejects, but no such key and no unreduced S", async () => {

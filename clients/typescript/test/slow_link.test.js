@@ -6,6 +6,7 @@ import { waitMillis } from "../dist/http.js";
 import { Client, Network } from "../dist/index.js";
 import { computePaymentId } from "../dist/payment.js";
 import { payer, sale } from "./fixture.js";
+import { createStorage } from "./memory_storage.js";
 
 const [FINALITY_MILLIS, SEGMENT_BYTES, SEGMENT_HEADER_BYTES, HTTP_HEADER_BYTES] = [900, 1400, 52, 200];
 const keyPairs = Array.from({ length: 2000 }, () => generateKeyPairSync("ed25519", { publicKeyEncoding: { format: "jwk" } }));
@@ -171,5 +172,23 @@ test("a captive portal is not a gateway", async (context) => {
     const client = new Client({ network, gateways: ["https://gateway.invalid"] });
     await assert.rejects(runUntilSettled(client.submitPayment(signed, sale)), /captive portal/);
     await assert.rejects(runUntilSettled(client.waitForPayments(sale)), /captive portal/);
+  }
+});
+
+test("KB2425: a wallet that signs nothing names the error of a gateway, and each call names a TLS failure", async (context) => {
+  const runUntilSettled = startVirtualTime(context);
+  const request = { ...sale, expiresAt: 4e9 };
+  const signed = await payer.signPayment(network.id, { ...request, sequence: 0n });
+  const { mock } = context.mock.method(globalThis, "fetch");
+  const rejectCertificate = () => Promise.reject(new TypeError("fetch failed", { cause: { code: "CERT_NOT_YET_VALID" } }));
+  for (const [respond, expected] of [[async () => new Response("<p>Sign in</p>"), /captive portal/], [rejectCertificate, /CERT_NOT_YET_VALID/]]) {
+    mock.mockImplementation(respond);
+    const client = new Client({ network, gateways: ["https://gateway.invalid"] });
+    const wallet = await client.openWallet({ key: payer, storage: createStorage() });
+    await assert.rejects(runUntilSettled(wallet.sendPayment(request)), { code: "sequence_unknown", message: expected });
+    await assert.rejects(runUntilSettled(wallet.sendPayment({ ...request, minAmount: 1n, lastEpoch: 10 })), { code: "confirmation_required", message: expected });
+    await runUntilSettled(wallet.close());
+    await assert.rejects(runUntilSettled(client.submitPayment(signed, sale)), expected);
+    await assert.rejects(runUntilSettled(client.waitForPayments(sale)), expected);
   }
 });

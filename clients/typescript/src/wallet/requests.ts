@@ -43,6 +43,8 @@ export function describeUnknown(task: PaymentTask, error: OutcomeUnknownError): 
 export class WalletRequests {
   /** The sale keys of the payments of key commands. A shop can choose the same reference. */
   readonly keyTransfers = new Set<string>();
+  /** The first failure of a gateway in the latest account read and in the latest search, as a suffix for an error message. */
+  readonly gatewayFailures = { read: "", search: "" };
 
   constructor(private readonly context: SubmissionContext, private readonly key: Key) {}
 
@@ -63,10 +65,15 @@ export class WalletRequests {
     }
   }
 
+  #recordFailure(query: "read" | "search", gateway: string, error: unknown, signal: AbortSignal): void {
+    if (!signal.aborted) this.gatewayFailures[query] ||= `; gateway ${gateway}: ${error instanceof Error ? error.message : error}`;
+  }
+
   /** Returns once two gateways agree. Otherwise it returns the highest claim, so that a low one hides nothing. */
   #collectAccountClaims(outerSignal: AbortSignal): Promise<AccountRead> {
     const [read, claimCounts, gateways] = [{ ...NO_READ }, new Map<string, number>(), this.context.ranking.gateways.slice(0, MAX_QUERY_GATEWAY_COUNT)];
     let wrongNetworkCount = 0;
+    this.gatewayFailures.read = "";
     return runWithTimeout(Infinity, outerSignal, (signal) => new Promise((resolve) => {
       const askGateway = async (gateway: string, rank: number) => {
         if (rank > this.#confirmingCount) await waitMillis(POLL_INTERVAL_MILLIS * (rank - this.#confirmingCount), signal);
@@ -83,7 +90,8 @@ export class WalletRequests {
         [read.hasClaim, read.nextSequence] = [true, Math.max(read.nextSequence, nextSequence)];
         void waitMillis(MAX_ACCOUNT_AGE_MILLIS / 2, signal).then(() => resolve({ ...read }));
       };
-      void Promise.allSettled(gateways.map(askGateway)).then(() => resolve({ ...read, isWrongNetwork: wrongNetworkCount === gateways.length }));
+      const requests = gateways.map((gateway, rank) => askGateway(gateway, rank).catch((error) => this.#recordFailure("read", gateway, error, signal)));
+      void Promise.all(requests).then(() => resolve({ ...read, isWrongNetwork: wrongNetworkCount === gateways.length }));
     }));
   }
 
@@ -99,6 +107,7 @@ export class WalletRequests {
     const requiredCount = isStrict ? Math.min(gateways.length, Math.floor(network.validatorCount / 5) + 1) : this.#confirmingCount;
     const requiredEpochs = isStrict ? { first: Math.max(request.lastEpoch! - MAX_LIFETIME_EPOCHS, 1), last: 1 } : undefined;
     let [emptyCount, unprovenCount, startedCount] = [0, 0, 0];
+    this.gatewayFailures.search = "";
     return runWithTimeout(QUERY_TIMEOUT_MILLIS, outerSignal, (signal) => new Promise((resolve) => {
       const askNextGateway = async (): Promise<void> => {
         const gateway = gateways[startedCount++];
@@ -109,7 +118,8 @@ export class WalletRequests {
           const paid = (await findProvenPayment(this.context, request, gateway, isSought, signal, requiredEpochs))?.payment;
           if (paid) return resolve({ isAnswered: true, ...(hasSameExpiry(paid) ? { paidAmount: paid.amount } : { hasOtherExpiry: true }) });
           emptyCount++;
-        } catch {
+        } catch (error) {
+          this.#recordFailure("search", gateway, error, signal);
           if (!hasClaim || signal.aborted) return askNextGateway();
           unprovenCount++; // The gateway counts as a faulty one.
         }

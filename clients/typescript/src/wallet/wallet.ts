@@ -165,7 +165,7 @@ export class Wallet {
       if (signal?.aborted) throw describeFailure("interrupted", {}, undefined);
       const ended = await this.host.runCall(createEvent, timeoutMillis, signal);
       if (!ended.reply.failure) return ended;
-      if (!(await isConfirmed?.(ended.reply))) throw describeFailure(ended.reply.failure, ended.reply, this.host.writeError);
+      if (!(await isConfirmed?.(ended.reply))) throw describeFailure(ended.reply.failure, ended.reply, this.host.writeError, this.host.requests.gatewayFailures);
     }
   }
 

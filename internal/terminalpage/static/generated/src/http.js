@@ -8,6 +8,8 @@ export const BATCH_PATH = "/v1/payments/batch";
 export const MAX_BATCH_LINES = 64;
 export class NotAGatewayError extends Error {
 }
+export class ConnectionError extends TypeError {
+}
 const throttleEndMillis = new Map();
 function reserveBytes(url, byteCount) {
     const [gateway, nowMillis] = [url.slice(0, url.lastIndexOf("/v1/")), performance.now()];
@@ -56,7 +58,10 @@ function parseLines(text) {
 }
 export async function fetchJson(url, signal, body, onHeaders, postHeaders = {}) {
     const post = body === undefined ? {} : { method: "POST", body, headers: { "content-type": "application/json", ...postHeaders } };
-    const response = await fetch(url, { ...post, signal, redirect: "manual" });
+    const response = await fetch(url, { ...post, signal, redirect: "manual" }).catch((error) => {
+        const code = error instanceof TypeError && sanitizeCode(error.cause?.code);
+        throw code ? new ConnectionError(`fetch failed with ${code}`, { cause: error.cause }) : error;
+    });
     onHeaders?.(response.status);
     const text = response.body ? await readText(url, response.body, signal) : "";
     const { status, headers } = response;

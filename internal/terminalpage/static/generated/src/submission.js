@@ -1,6 +1,6 @@
 import { Attempt } from "./attempt.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError, TrustExpiredError } from "./errors.js";
-import { NotAGatewayError, checkTimeout, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
+import { ConnectionError, NotAGatewayError, checkTimeout, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
 import { QUERY_HEDGE_DELAY_MILLIS } from "./query.js";
 import { verifyInclusion } from "./receipt.js";
@@ -21,7 +21,7 @@ export function classifyStatus({ status, body, retryAfterMillis }) {
     return { kind: code && (status === 429 || status === 503) ? "unavailable" : "failed", detail: `HTTP ${status} ${code}`, retryAfterMillis, isOverloaded: Boolean(code) && status === 429 };
 }
 export function classifyException(error) {
-    return { kind: "failed", detail: error instanceof NotAGatewayError || error instanceof TrustExpiredError ? error.message : `the request failed with ${error.name}` };
+    return { kind: "failed", detail: error instanceof NotAGatewayError || error instanceof ConnectionError || error instanceof TrustExpiredError ? error.message : `the request failed with ${error.name}` };
 }
 export class Submission {
     context;
@@ -258,7 +258,7 @@ export class Submission {
         const provenId = isFinal ? this.paymentId : await computeRivalId(network.id, this.signed, { ...rival });
         if (!isFinal && provenId === this.paymentId)
             throw new RangeError("the rival is the observed void itself");
-        const body = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => updater.fetchCertified(claim.gateway, `/v1/payments/${provenId}/receipt`, lookupSignal));
+        const body = await updater.fetchCertified(claim.gateway, `/v1/payments/${provenId}/receipt`, signal);
         const receipt = body;
         await verifyInclusion(network, provenId, receipt, this.sale.lastEpoch);
         if (!isFinal && receipt.sequence !== undefined && BigInt(receipt.sequence) !== this.signed.sequence)

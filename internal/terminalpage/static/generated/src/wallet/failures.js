@@ -1,21 +1,21 @@
 import { OutcomeUnknownError, WalletDeclinedError } from "../errors.js";
 import { MAX_LIFETIME_EPOCHS } from "../ranged.js";
 import { MAX_PENDING_COUNT } from "./purchase.js";
-export function describeFailure(failure, { record, uncancelled, paymentId, signerError }, writeError) {
+export function describeFailure(failure, { record, uncancelled, paymentId, signerError }, writeError, gatewayFailures = { read: "", search: "" }) {
     const describeBlocker = (cause) => new WalletDeclinedError("earlier_payment_pending", `payment ${record.paymentId} with sequence number ${record.signed.sequence} ${cause}`);
-    const distantText = `lastEpoch of the request is over ${MAX_LIFETIME_EPOCHS} epochs after the newest proven checkpoint, so the payment might not be cancellable`;
-    const searchText = "too few gateways have told whether another device of the account has paid this request, and the ledger would not detect a second payment with another amount";
+    const distantText = `lastEpoch of the request is over ${MAX_LIFETIME_EPOCHS} epochs after the newest proven checkpoint, so the payment might not be cancellable${gatewayFailures.read}`;
+    const searchText = `too few gateways have told whether another device of the account has paid this request, and the ledger would not detect a second payment with another amount${gatewayFailures.search}`;
     switch (failure) {
         case "interrupted": return new WalletDeclinedError("interrupted", "the call has timed out or was aborted");
         case "write": return new WalletDeclinedError("storage_failed", `a write has failed: ${writeError}`, writeError);
         case "signer": return new WalletDeclinedError("signer_failed", `${signerError}`, signerError);
         case "requestExpired": return new WalletDeclinedError("expired", `the request has expired by the clock of this device, which shows ${new Date().toISOString()}`);
         case "unfunded": return new WalletDeclinedError("insufficient_funds", "the account has no balance");
-        case "sequenceUnknown": return new WalletDeclinedError("sequence_unknown", "the wallet is new, the request has no lastEpoch, and no gateway has reported the account");
+        case "sequenceUnknown": return new WalletDeclinedError("sequence_unknown", `the wallet is new, the request has no lastEpoch, and no gateway has reported the account${gatewayFailures.read}`);
         case "wrongNetwork": return new WalletDeclinedError("wrong_network", "the gateways serve another network");
         case "earlierKept": return describeBlocker(record.isSuspended ? "was declined and has no verified outcome; resume or cancel it" : "is signed for a shop that has not submitted it");
         case "earlierUncancelled": return describeBlocker("is not cancelled yet");
-        case "earlierUnknown": return new WalletDeclinedError("earlier_payment_pending", "an earlier payment has no verified outcome yet, and the request has no lastEpoch");
+        case "earlierUnknown": return new WalletDeclinedError("earlier_payment_pending", `an earlier payment has no verified outcome yet, and the request has no lastEpoch${gatewayFailures.read}`);
         case "unconfirmed":
             return new WalletDeclinedError("confirmation_required", "the account can have payments that this wallet lacks, and the request has no lastEpoch, so the ledger would not detect a second payment of it");
         case "renewalUnconfirmed":

@@ -27,6 +27,7 @@ export class WalletRequests {
     context;
     key;
     keyTransfers = new Set();
+    gatewayFailures = { read: "", search: "" };
     constructor(context, key) {
         this.context = context;
         this.key = key;
@@ -44,9 +45,14 @@ export class WalletRequests {
                 return read;
         }
     }
+    #recordFailure(query, gateway, error, signal) {
+        if (!signal.aborted)
+            this.gatewayFailures[query] ||= `; gateway ${gateway}: ${error instanceof Error ? error.message : error}`;
+    }
     #collectAccountClaims(outerSignal) {
         const [read, claimCounts, gateways] = [{ ...NO_READ }, new Map(), this.context.ranking.gateways.slice(0, MAX_QUERY_GATEWAY_COUNT)];
         let wrongNetworkCount = 0;
+        this.gatewayFailures.read = "";
         return runWithTimeout(Infinity, outerSignal, (signal) => new Promise((resolve) => {
             const askGateway = async (gateway, rank) => {
                 if (rank > this.#confirmingCount)
@@ -66,7 +72,8 @@ export class WalletRequests {
                 [read.hasClaim, read.nextSequence] = [true, Math.max(read.nextSequence, nextSequence)];
                 void waitMillis(MAX_ACCOUNT_AGE_MILLIS / 2, signal).then(() => resolve({ ...read }));
             };
-            void Promise.allSettled(gateways.map(askGateway)).then(() => resolve({ ...read, isWrongNetwork: wrongNetworkCount === gateways.length }));
+            const requests = gateways.map((gateway, rank) => askGateway(gateway, rank).catch((error) => this.#recordFailure("read", gateway, error, signal)));
+            void Promise.all(requests).then(() => resolve({ ...read, isWrongNetwork: wrongNetworkCount === gateways.length }));
         }));
     }
     findPaidAmount(request, outerSignal, needsHonestList = false) {
@@ -77,6 +84,7 @@ export class WalletRequests {
         const requiredCount = isStrict ? Math.min(gateways.length, Math.floor(network.validatorCount / 5) + 1) : this.#confirmingCount;
         const requiredEpochs = isStrict ? { first: Math.max(request.lastEpoch - MAX_LIFETIME_EPOCHS, 1), last: 1 } : undefined;
         let [emptyCount, unprovenCount, startedCount] = [0, 0, 0];
+        this.gatewayFailures.search = "";
         return runWithTimeout(QUERY_TIMEOUT_MILLIS, outerSignal, (signal) => new Promise((resolve) => {
             const askNextGateway = async () => {
                 const gateway = gateways[startedCount++];
@@ -90,7 +98,8 @@ export class WalletRequests {
                         return resolve({ isAnswered: true, ...(hasSameExpiry(paid) ? { paidAmount: paid.amount } : { hasOtherExpiry: true }) });
                     emptyCount++;
                 }
-                catch {
+                catch (error) {
+                    this.#recordFailure("search", gateway, error, signal);
                     if (!hasClaim || signal.aborted)
                         return askNextGateway();
                     unprovenCount++;

@@ -117,7 +117,7 @@ export class Wallet {
             if (!ended.reply.failure)
                 return ended;
             if (!(await isConfirmed?.(ended.reply)))
-                throw describeFailure(ended.reply.failure, ended.reply, this.host.writeError);
+                throw describeFailure(ended.reply.failure, ended.reply, this.host.writeError, this.host.requests.gatewayFailures);
         }
     }
     async #runPurchase(request, isHandOver, options) {
