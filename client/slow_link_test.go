@@ -310,7 +310,7 @@ func TestCaptivePortalIsNotAGateway(t *testing.T) {
 // KB2425
 func TestWalletThatSignsNothingNamesTheGatewayError(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		tipRequest := newRequest(350, 2)
+		tipRequest := newLastingRequest(350, 2)
 		tipRequest.MinAmount, tipRequest.LastEpoch = 300, 10
 		for _, request := range []payment.Request{newRequest(350, 1), tipRequest} {
 			wallet := f.openWallet(t, getWalletPath(t), func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "<p>Sign in</p>") })
