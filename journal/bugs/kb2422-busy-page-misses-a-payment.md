@@ -9,4 +9,4 @@ The warning needs a completed search for the same balance or, now, for the same 
 
 **Cost.** While money matches no sale, a busy page searches as often as an idle one.
 
-**Test.** "KB2422" in `clients/typescript/test/devnet/page.test.js` serves a balance that lacks the two newest payments. It does not cover the warning beside a changing balance.
+**Test.** "KB2422" in `clients/typescript/test/devnet/page.test.js` sells without a pause until the late payment and the warning appear.

@@ -177,7 +177,7 @@ test("a captive portal is not a gateway", async (context) => {
 
 test("KB2425: a wallet that signs nothing names the error of a gateway, and each call names a TLS failure", async (context) => {
   const runUntilSettled = startVirtualTime(context);
-  const request = { ...sale, expiresAt: 4e9 };
+  const request = { ...sale, expiresAt: Math.floor(Date.now() / 1000) + 300 };
   const signed = await payer.signPayment(network.id, { ...request, sequence: 0n });
   const { mock } = context.mock.method(globalThis, "fetch");
   const rejectCertificate = () => Promise.reject(new TypeError("fetch failed", { cause: { code: "CERT_NOT_YET_VALID" } }));

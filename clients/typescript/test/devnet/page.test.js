@@ -364,26 +364,20 @@ test("a sale without an outcome hides neither another sale's payment nor unmatch
 
 test("KB2422: payments after the checkpoint of the balance hide neither an earlier payment nor unmatched money", () => runWithNewShop(async (shop) => {
   const lateRequest = parseRequest(await shop.textContent("#uri"));
-  const isShopProof = (url) => url.pathname.includes(`/v1/accounts/${lateRequest.payee}/proof`);
-  await createSale("Wallet", "20", shop);
-  await shop.route(isShopProof, (route) => route.abort());
-  await waitForText("#balance", "unavailable", shop);
-  const epochs = await Promise.all([lateRequest, { ...lateRequest, amount: 50n, reference: createReference() }].map(async (request) => {
-    const payer = await Key.deriveTestWallet(nextWalletIndex++);
-    return (await client.submitPayment(await payer.signPayment(network.id, { ...request, sequence: 0n }), request)).epoch;
-  }));
-  const { gateway, checkpoint } = await client.getCertifiedAccount(lateRequest.payee, { minCheckpoint: Math.max(...epochs), timeoutMillis: 30_000 });
-  const proof = await (await fetch(`${gateway}/v1/accounts/${lateRequest.payee}/proof?min_checkpoint=${checkpoint.number}`)).json();
-  payFromNewWallet(await shop.textContent("#uri"));
-  await waitForRow("Wallet", "final", shop);
-  await createSale("Button", "20", shop);
-  await shop.click("#pay");
-  await waitForRow("Button", "final", shop);
-  // As at a busy till, each balance lacks the newest payments.
-  await shop.route(isShopProof, (route) => route.fulfill({ json: proof }));
-  await waitForText("#balance", /^4.00$/, shop);
-  await waitForRow("Flat white", "final", shop);
-  await waitForText("#unmatched-warning:visible", /^0.50 of it/, shop);
+  const payer = await Key.deriveTestWallet(nextWalletIndex++);
+  let sequence = 0n;
+  const payRequest = async (request) => client.submitPayment(await payer.signPayment(network.id, { ...request, sequence: sequence++ }), request);
+  const isResolved = async () => (await shop.getAttribute("#sales li:last-child", "data-state")) === "final" && (await shop.locator("#unmatched-warning:visible", { hasText: /^0.50 of it/ }).count()) > 0;
+  // The sales never pause, so each certified balance lacks the newest ones.
+  for (let index = 0; index < 2 || !(await isResolved()); index++) {
+    assert.ok(index < 60, "the page has not resolved the late payment and the unmatched money within 60 sales");
+    await createSale("Busy", "5", shop);
+    await (index % 2 ? shop.click("#pay") : payRequest(parseRequest(await shop.textContent("#uri"))));
+    await waitForState("sale-status", "final", shop);
+    if (index === 0) for (const request of [lateRequest, { ...lateRequest, amount: 50n, reference: createReference() }]) await payRequest(request);
+    await sleep(500);
+  }
+  assert.match(await shop.textContent("#sales li:last-child"), /Flat white/);
 }));
 
 test("a payment with a tip is shown with its sale, also while the page shows another", () => runWithNewShop(async (shop) => {
