@@ -65,7 +65,7 @@ func (e *Engine) sealBatch(now time.Time) {
 	if limit <= 0 || e.isLanePaused(laneIndex, e.config.Self) || e.isBatchEarly(now, epoch, laneIndex) {
 		return
 	}
-	limit = min(limit, e.countCredits(now, laneIndex)) // A lane without credits still seals its empty batches.
+	limit = min(limit, e.countOwnCredits(now, laneIndex)) // A lane without credits still seals its empty batches.
 	e.interim.hasForward = false
 	target := batcher.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules}
 	// Without an outage, the stall can be a batch that a faulty batcher has given only to the other batchers.

@@ -50,6 +50,7 @@ type Gateway interface {
 	RecordImpairment(now time.Time, laneIndex int)
 	RecordRoundTimeout()
 	RecordOutage(isOutage bool)
+	SetQuorumAge(now time.Time, age, suspicionTimeout time.Duration)
 	SetWindowsFull(areFull bool)
 	SetLaneWindow(laneIndex int, isFull, isLagging bool)
 	IsLaneIdle(laneIndex int) bool

@@ -38,6 +38,7 @@ func (e *Engine) detectFailures(now time.Time) {
 	margin := suspicionMarginTicks * e.env.GetTiming().Tick
 	e.detector.UpdateCondition(now, peerhealth.Timing{ExpectedSince: e.env.GetVotingStartTime(), RefreshInterval: RefreshInterval, Margin: margin})
 	e.gateway.AvoidBatchers(now.Add(margin), e.detector.IsSuspected)
+	e.gateway.SetQuorumAge(now, min(e.detector.MeasureQuorumAge(now), now.Sub(e.env.GetVotingStartTime())), e.getSuspicionTimeout())
 	e.detectLateQuorum(now)
 	e.detectStalledRounds(now, e.voter.GetProgress())
 	e.detectStoppedLanes(now)

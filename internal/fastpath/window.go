@@ -179,6 +179,15 @@ func (e *Engine) isBatchEarly(now time.Time, epoch *Epoch, laneIndex int) bool {
 // isLaneFlooded reports whether the batcher of a lane ignores its window. A validator that decides late sees all lanes above their
 // windows, so the limit is relative to the median lane. Like lane.Budget, it has no effect on validity.
 func (e *Engine) isLaneFlooded(laneIndex int) bool {
-	state := &e.windows
-	return state.lanes[laneIndex].unsettledCount > max(floodFactor*max(state.medianCount, state.getMinWindow()), floodBatchCount*e.config.Members.MaxBatchPayments)
+	return e.windows.lanes[laneIndex].unsettledCount > e.getFloodLimit()
+}
+
+func (e *Engine) getFloodLimit() int {
+	return max(floodFactor*max(e.windows.medianCount, e.windows.getMinWindow()), floodBatchCount*e.config.Members.MaxBatchPayments)
+}
+
+// countOwnCredits is countCredits for this validator's lane, which stays one full batch below the flood limit because receivers can decide later.
+// No repair fetches a batch that they all reject, so a burst above that limit would stop the lane for the rest of the epoch.
+func (e *Engine) countOwnCredits(now time.Time, laneIndex int) int {
+	return min(e.countCredits(now, laneIndex), max(e.getFloodLimit()-e.config.Members.MaxBatchPayments-e.windows.lanes[laneIndex].unsettledCount, 0))
 }

@@ -134,6 +134,23 @@ func TestReceiverRejectsOnlyALaneThatIsFarAboveTheOthers(t *testing.T) {
 	require.Equal(t, broadcast.Accept, authorizeNextBatch())
 }
 
+// KB2470.
+func TestBurstOfAPromptLaneStaysBelowTheLimitOfItsReceivers(t *testing.T) {
+	for creditCount := range 2 {
+		f := newFixture(t)
+		candidates := []*lane.Payment{f.CreatePayment(0), f.CreatePayment(1)}
+		for _, candidate := range candidates {
+			f.forwardPayment(candidate)
+		}
+		f.addUndecidedBatch(f.epochs[1], 0, f.getFloodLimit()-f.Members.MaxBatchPayments-creditCount)
+		f.advanceWindows(0)
+		require.Equal(t, math.MaxInt, f.countCredits(f.Now, 0))
+		f.sealBatch(f.Now)
+		f.RunJobs()
+		require.Len(t, f.Voter.ListEntries(f.Voter.ListEntries(nil, candidates[0]), candidates[1]), creditCount)
+	}
+}
+
 // laneWindowRecorder holds the arguments isLagging of SetLaneWindow.
 type laneWindowRecorder struct {
 	Gateway

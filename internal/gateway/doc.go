@@ -32,6 +32,7 @@
 // While over a third of the lanes are nearly without credits, a first retry takes one lane, and a forward is repeated only once.
 //
 // After a stall, the ranged payments of a payer with a backlog get no second entry, and wait longer for their sequencer (sequencer_backlog.go).
+// Without the statuses of a quorum, no payment changes its sequencer.
 //
 // In a large network, the payments in a lane that pauses or falls behind are retried before their timeout (early_retry.go).
 //

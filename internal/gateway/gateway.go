@@ -55,8 +55,11 @@ type Config struct {
 type Gateway struct {
 	isOutage         bool
 	areRoundsStalled bool
-	// stalledAt is the time of the latest tick with areRoundsStalled, or after a pause of this validator.
+	// stalledAt is the time of the latest tick with areRoundsStalled, without a quorum, or after a pause of this validator.
 	stalledAt time.Time
+	// quorumAge is the latest age of SetQuorumAge, up to its suspicionTimeout. Until quorumMissingUntil, a suspicion can result from the loss of the quorum.
+	quorumAge          time.Duration
+	quorumMissingUntil time.Time
 
 	unconfirmedVoids []unconfirmedVoid
 

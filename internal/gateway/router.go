@@ -213,6 +213,7 @@ func (r *router) avoidLane(laneIndex int, until time.Time) {
 
 // chooseLane is router.chooseLane, unless the payment has a sequencer. All gateways must then agree, so it returns
 // the first untried lane from the sequencer on, and skips only the unresponsive lanes, which they all see.
+// With a late quorum, a silent sequencer can be behind a partition.
 func (g *Gateway) chooseLane(now time.Time, candidate *lane.Payment, triedLanes uint64) int {
 	sequencer := g.chains.FindSequencer(candidate)
 	if sequencer == payerchain.NoLane {
@@ -220,7 +221,7 @@ func (g *Gateway) chooseLane(now time.Time, candidate *lane.Payment, triedLanes 
 	}
 	for step := range g.router.lanes {
 		laneIndex := (sequencer + step) % len(g.router.lanes)
-		if triedLanes&(1<<laneIndex) == 0 && (!g.router.isSilent(laneIndex) || step == 0 && g.hasSequencerBacklog(candidate)) {
+		if triedLanes&(1<<laneIndex) == 0 && (!g.router.isSilent(laneIndex) || step == 0 && (g.quorumAge > minTimeout || g.mustKeepSequencer(now, candidate))) {
 			return laneIndex
 		}
 	}

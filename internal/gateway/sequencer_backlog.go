@@ -20,15 +20,38 @@ const (
 	minPauseDuration = time.Second
 )
 
-// hasSequencerBacklog reports whether the rounds have recently stalled, candidate has a running sequencer, and its payer's live run and
-// ranged payments at this gateway number at least minBacklogCount. Only the statuses of a batcher tell whether it runs:
+// SetQuorumAge tells the gateway within which age it has the statuses of a quorum. Above suspicionTimeout the quorum is missing.
+// No lane can then make a payment final, and a successor would only make rivals of the entries that the sequencer holds.
+// The statuses return one by one, so the suspicions of a further suspicionTimeout say nothing about a sequencer.
+func (g *Gateway) SetQuorumAge(now time.Time, age, suspicionTimeout time.Duration) {
+	if g.quorumAge = min(age, suspicionTimeout); age > suspicionTimeout {
+		g.stalledAt, g.quorumMissingUntil = now, now.Add(suspicionTimeout)
+	}
+}
+
+// getQuorumDelay returns the extension of a timeout that changes a sequencer, so that it expires only when a quorum has sent statuses
+// after its deadline, or counts as missing. At the start of a partition it would otherwise expire before either.
+func (g *Gateway) getQuorumDelay(sequencer int) time.Duration {
+	if sequencer == payerchain.NoLane {
+		return 0
+	}
+	return g.quorumAge
+}
+
+// mustKeepSequencer reports whether candidate has a sequencer, and either the quorum is missing or its payer has a backlog.
+// That requires a stall shortly before referenceTime, a running sequencer, and that the payer's live run and ranged payments
+// at this gateway number at least minBacklogCount. Only the statuses of a batcher tell whether it runs:
 // the full batches of a backlog can be late, and no lane becomes silent while the others are idle.
-func (g *Gateway) hasSequencerBacklog(candidate *lane.Payment) bool {
-	if g.tickedAt.Sub(g.stalledAt) > maxBacklogDuration {
+func (g *Gateway) mustKeepSequencer(referenceTime time.Time, candidate *lane.Payment) bool {
+	if referenceTime.Sub(g.stalledAt) >= maxBacklogDuration {
 		return false
 	}
-	sequencer := g.chains.FindSequencer(candidate)
-	if sequencer == payerchain.NoLane || g.tickedAt.Before(g.router.lanes[sequencer].suspectedUntil) {
+	switch sequencer := g.chains.FindSequencer(candidate); {
+	case sequencer == payerchain.NoLane:
+		return false
+	case g.tickedAt.Before(g.quorumMissingUntil):
+		return true
+	case g.tickedAt.Before(g.router.lanes[sequencer].suspectedUntil):
 		return false
 	}
 	chain := g.chains.GetChain(candidate)

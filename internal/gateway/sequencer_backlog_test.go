@@ -61,3 +61,9 @@ func TestPauseOfTheValidatorCountsAsAStall(t *testing.T) {
 	f.runFor(validatortest.TickInterval)
 	require.Equal(t, f.Now, f.stalledAt)
 }
+
+// KB1904.
+func TestLastForwardOfABacklogReturnsToTheSequencerOnce(t *testing.T) {
+	timeSinceStall := maxBacklogDuration - validatortest.TickInterval
+	require.Equal(t, 2*measureChangeDelay(t, minBacklogCount-2, timeSinceStall, false), measureChangeDelay(t, minBacklogCount-1, timeSinceStall, false))
+}

@@ -161,6 +161,24 @@ func (d *Detector) countRecent(now time.Time, maxAge time.Duration) (count int) 
 	return count
 }
 
+// MeasureQuorumAge returns the least age within which the statuses of a quorum's share of the members have arrived.
+// This validator counts as current. Unlike the Condition, the result does not wait for a missing refresh.
+func (d *Detector) MeasureQuorumAge(now time.Time) time.Duration {
+	ages := d.sortBuffer[:0]
+	for _, member := range d.members {
+		if member == d.self {
+			ages = append(ages, 0)
+		} else {
+			ages = append(ages, d.GetStatusAge(now, member))
+		}
+	}
+	if d.sortBuffer = ages; len(ages) == 0 {
+		return 0
+	}
+	slices.Sort(ages)
+	return ages[(len(ages)*d.parameters.Quorum-1)/d.parameters.ValidatorCount]
+}
+
 // UpdateCondition recomputes the round trip, the suspected members and the Condition.
 func (d *Detector) UpdateCondition(now time.Time, timing Timing) {
 	d.updateRoundTrip(now)

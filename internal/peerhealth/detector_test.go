@@ -131,3 +131,16 @@ func TestOutageStartsBeforeItsMembersAreSuspected(t *testing.T) {
 	require.False(t, f.IsOutageStarting(), "members that are unresponsive")
 	require.Equal(t, 0.3, f.GetOutageShare())
 }
+
+func TestQuorumAgeGrowsOnlyIfTooFewMembersRemain(t *testing.T) {
+	const quorumPercent, interval = 61, 50 * time.Millisecond
+	for _, validatorCount := range []int{sampleSize, 1000} {
+		for silentCount, expectedAge := range map[int]time.Duration{sampleSize - quorumPercent: 0, sampleSize - quorumPercent + 1: 2 * interval} {
+			f := newFixture(validatorCount)
+			f.parameters.Quorum = quorumPercent * validatorCount / 100
+			f.runRounds(2, interval, silentCount, 0)
+			f.RecordStatus(f.now.Add(-time.Hour), f.self, false)
+			require.Equal(t, expectedAge, f.MeasureQuorumAge(f.now), "validatorCount %d, silentCount %d", validatorCount, silentCount)
+		}
+	}
+}

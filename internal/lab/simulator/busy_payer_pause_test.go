@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -25,15 +26,28 @@ func TestBusyRangedPayerRecoversFromAPauseOfTheQuorum(t *testing.T) {
 	}
 }
 
-// A single seed can pass after any change of the timing, so the test needs all of them.
+// KB1904. A single seed can pass after any change of the timing, so the test needs all of them.
 func TestBusyRangedPayerRecoversFromAnEvenPartition(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(21); seed <= 32; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			config := getBusyPayerConfig(10)
+			config.Seed, config.Faults = seed, parseFaults(t, "partition,at=0s,for=5s,targets=50%")
+			requireLatencyFrom(t, runSafely(t, config), 5*time.Second+promisedRecoveryTime)
+		})
+	}
+}
+
+// About a third of the seeds fail, and any change of the timing changes which. The first failure ends the test.
+func TestBusyRangedPayerRecoversFromThePartitionOfAMinority(t *testing.T) {
 	t.Parallel()
 	if knownbug.ExpectFailure(t, "KB1904", latencyFailure) {
 		return
 	}
 	config := getBusyPayerConfig(10)
-	config.Faults = parseFaults(t, "partition,at=0s,for=5s,targets=50%")
-	for config.Seed = 21; config.Seed <= 32; config.Seed++ {
+	config.Faults = parseFaults(t, "partition,at=0s,for=5s,targets=30%")
+	for config.Seed = 304; config.Seed <= 323; config.Seed++ {
 		requireLatencyFrom(t, runSafely(t, config), 5*time.Second+promisedRecoveryTime)
 	}
 }

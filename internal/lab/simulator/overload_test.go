@@ -86,7 +86,9 @@ func TestOverloadOfCheckoutsKeepsTheGoodputOfSlowHosts(t *testing.T) {
 	}
 	config := getSlowHostsConfig(2, 20*time.Second)
 	config.Faulty, config.WalletCount = scenario.FaultySilent, 200_000
-	requireGoodputInOverload(t, config, 1800)
+	for _, config.Seed = range []uint64{3, 2} {
+		requireGoodputInOverload(t, config, 1800)
+	}
 }
 
 // The cores have a quarter of the usual speed, so the load stands for 60,000 payments/s. Only the event loop lacks a further core.
