@@ -44,6 +44,10 @@ A later run on quiet cores with AVX2, after the generator's lag was fixed, had 2
 The goodput varies less than the measured capacity. In the last run both cores were busy, and the readers, with all rejections, took 12% of them.
 One gateway's limit rose from 900 to 65,536 in 7 s, while its connections rejected the excess, and fell to 185 at the next delay of 1.6 s. Holding the limit while it is not used may remove that oscillation, and was not tried.
 
+On 10 cores of a busy virtual machine, dce93572 had 8,693, 9,129 and 8,892 of a capacity of 12,707, and d43539fc had 8,419, 6,463 and 7,029 of 9,192. Both fail. The second run began its ramp at 2,985/s and had a profiler.
+In its second window the readers took 18% of the validators' processor time, and both cores were always busy. So the rejections use most or all of the margin of 10%, and no admission limit can return that time.
+The recorder's processor time for the same rate varied by a quarter between the windows, so the machine's speed also decides the verdict.
+
 ## Turns of a rejecting reader
 
 A reader that rejected a backlog took 64 KiB in each turn. At the target of 67 ms for a turn that is 1 MB/s, and `saturation-5` sends 2 MB/s to each validator, whose socket then held up to 1.2 MB.

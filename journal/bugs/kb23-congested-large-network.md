@@ -229,6 +229,30 @@ These runs had 10 of 32 virtual cores, and other work filled the rest. No safety
 Different networks were slow in the same seconds, so the machine is the likely cause of the first two rows. No run of earlier code confirms that.
 `spam-processors` was interrupted. `sustained-processors`, the five large scenarios and `--reduced` were not run.
 
+Each scenario of the table has passed in the [later runs](../../docs/reference/promises.md#results). There, too, the failures coincided: `combined` and `kill-6-batchers` to `kill-8-batchers` failed while about 100 validators shared 8 cores.
+`large-liars` saturates 10 cores. Its worst window outside the exemption had a p99 of 10.0, 7.6 and 1.8 s at 3d98feae, and 4.5 and 13.7 s at dce93572, in interleaved runs.
+
+## The requests of terminals
+
+The [benchmarks](../../docs/reference/benchmarks.md#recovery-from-a-congestion) have the figures of the final code. These are single simulated runs at d43539fc, with the late payments after a cut with `mixed` liars.
+
+| Variant | Seed 3 | 31 | 32 | 35 | 38 |
+|---|---|---|---|---|---|
+| Unchanged | 3.6% | 3.1% | 0.9% | 6.3% | 15.6% |
+| No cut | 0.0% | Not run | Not run | Not run | 0.0% |
+| Attempt: no repeated forward with scarce credits, in full lanes, or for 10 s after a stall | 2.3% | 1.4% | 5.2% | 2.2% | 31.6% |
+| Attempt: no repeated forward without a sequencer | 6.6% | Not run | 1.1% | 1.2% | 13.2% |
+| Attempt: no repeated forward at all | 1.8% | 0.4% | 4.8% | 0.5% | 7.8% |
+| Diagnosis: the API's thread has 1/32 of the usual weight | **0.1%** | **0.0%** | **0.4%** | **0.0%** | **0.2%** |
+
+No attempt was kept. The misses remain, a lost forward would cost a timeout, and a liar can pack a payment twice without any repetition.
+
+**Cause.** Requests are about half of the demand for the processors in seeds 3 and 38. On a slow host they compete with the rounds and with the execution of a checkpoint, which waited for up to 4 s.
+The last row removes that competition. It also raises the goodput of `TestOverloadOfCheckoutsKeepsTheGoodputOfSlowHosts` from 1,050 to 3,164 a second, where 1,620 pass. It was not run with 130 validators.
+
+**That row is no fix.** It changes the model, in which no request waits for that thread. A real validator [gives requests the lowest priority](../connection-turns.md#design), except while it rejects a backlog,
+which it must do within a second. So the requests that reach a slow host must fall, and the [bounds at the terminals](kb24-collapse-under-overload.md#a-token-bucket-at-the-terminals) failed.
+
 ## Cost without a fault
 
 Three alternating runs of `voltra-lab bench --validators 5 --rate 15000 --seconds 10 --warm-up 3s --timeout 5s`, on 32 idle cores, show no cost of the windows and the other fixes up to 56af4a96. Every payment was final.
