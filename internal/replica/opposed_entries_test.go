@@ -94,3 +94,26 @@ func TestSuccessorOfAnOpposedPaymentNeedsNoCheckpoint(t *testing.T) {
 		require.Contains(t, n.finalTimes[successor.ID], n.opposingIndex, "the successor is not final")
 	}
 }
+
+// Three validators get the entry before its expiry, and two after it, so it holds the coin without a decision.
+func TestDividedVotesAtAnExpiryDelayNoLaterPayment(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2400", "the next payment is not final") {
+		return
+	}
+	n := startTestNetwork(t, 5, 3)
+	expiry := n.now.Truncate(time.Second).Add(time.Second)
+	n.runFor(expiry.Sub(n.now) - testTiming.Tick)
+	expiring := n.signPurchase(1, func(fields *payment.Payment) { fields.ExpiresAt = uint64(expiry.Unix()) })
+	batch := n.sealBatch(n.replicas[0], n.replicas[0].getOpenEpoch().GetNumber(), 0, *expiring)
+	for index := range n.replicas {
+		if index == 3 {
+			n.runTick()
+		}
+		n.deliverBatch(index, batch)
+	}
+	next := n.signPurchase(2, func(fields *payment.Payment) { fields.Reference = payment.Reference{1} })
+	times := n.recordFinalTimes(next)
+	n.submitPayment(0, next)
+	n.runFor(time.Second)
+	require.NotEmpty(t, times, "the next payment is not final after 1 s")
+}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,4 +56,19 @@ func TestDividedDoubleSpendFailsNoReadOfItsPayee(t *testing.T) {
 	require.False(t, hasSpent(reader, spend.Payer), "a rival is final")
 	require.True(t, n.readAccount(reader, getTestAccounts().GetKey(3)), "another account is not current")
 	require.True(t, n.readAccount(reader, spend.Payee), "the payee's account is not current")
+}
+
+// Every validator opposes the entry, and the other payment gives its batch a lock.
+func TestExpiredEntryFailsNoReadOfItsPayee(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2404", "the payee's account is not current") {
+		return
+	}
+	n := startQuietNetwork(t)
+	n.isLost = isKind(checkpoint.KindReport)
+	n.runFor(time.Second) // The expiry must follow the checkpoint time.
+	reader, expired := n.replicas[4], n.signPurchase(1, func(fields *payment.Payment) { fields.ExpiresAt = uint64(n.now.Unix()) })
+	n.deliverToAll(reader.getOpenEpoch().GetNumber(), 0, *expired, *n.signTransfer(2, 0, 3, 1))
+	n.runFor(2 * reads.MaxReadAge)
+	require.True(t, n.readAccount(reader, getTestAccounts().GetKey(3)), "another account is not current")
+	require.True(t, n.readAccount(reader, expired.Payee), "the payee's account is not current")
 }
