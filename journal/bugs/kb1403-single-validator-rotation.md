@@ -15,5 +15,6 @@ A disk that ended at an image whose checkpoint had changed the governance state 
 
 **Open.** If all other disks are lost before the candidate has stored that proof, nothing certifies its keys. A join URL has it one checkpoint after the admission, unless it runs an earlier release.
 Keys without a proof were rejected: a join URL could then download every payment, or take the peer ID of a later member.
+A prototype took such keys only for the answers of a catch-up, and dropped every request of that peer. On processes, the erased member still had no checkpoint after 90 s, as without it. The cause was not traced, and it was not kept.
 
 **Tests.** `TestSingleValidatorReplacesItsKey`, `TestMembersCatchUpFromARetiredValidator`, `TestImageComesFromARetiredValidator`, `TestMembersCatchUpFromTheOnlyDiskOfACandidate`, `TestSourceNeedsACertifiedState`, `TestCandidateProvesItsKeysByTheStoredProofOfItsAdmission`, `TestDiskThatEndsAtAnImageWithANewGovernanceStateIsASource`, and `cmd/voltra/checkpoint_source_test.go`. `TestCandidateWhoseDiskEndsBeforeItsAdmissionIsASource` is expected to fail.

@@ -36,6 +36,15 @@ So it works, and is cheap at that size and load. But it protects no terminal aga
 At 2,000 validators and 15,000 checkouts/s, statements and answers take 457 of 3,246 datagrams a second in a reduced run, whose machines' queues are 90% busy. 402 of 576 would add about 1,000 by calculation, to a network that has [congested](kb23-congested-large-network.md) before.
 A reduced run cannot measure that, because it has only 256 validators.
 
-**Left to try.** f+2 signers for attestations too, with the prototype's format from a wire version on, in both SDKs. It needs a run of 2,000 validators at full load.
+**Second attempt, not kept.** A prototype required f+2 attestations at every size. One run each of
+`voltra-lab simulate --attestations-only --validators 1000 --rate 300 --seconds 1 --warm-up 1s --timeout 4s --convergence-timeout 4s --seed 4` gave:
+
+| Attestations | p50 / p99, ms | Datagrams/s of requests | Of attestations | All |
+|---|---|---|---|---|
+| A threshold of a prefix | 549 / 606 | 18 | 54 | 2,870 |
+| 202 | 536 / 605 | 104 | 270 | 3,180 |
+
+It works at that load, with five times the datagrams for each payment. By calculation, a proof at 2,000 validators has at least 32 kB, which takes 4 s at 64 kbit/s, so that terminal would miss the 2 s for every payment.
+Both prototypes together, and 2,000 validators at full load, were not run.
 
 **Test.** `TestForgingABatchCertificateTakesOverAFifthOfTheKeys` is expected to fail.

@@ -5,7 +5,8 @@
 **Fix.** `node init` also creates `seat.key`, and writes its address into the configuration. The validator hands its seat to that key once it votes, by the rules of wire version 9. It never reads that file, and under systemd it cannot.
 While the file is beside the voting key, the commands sign with it in place of that key, and warn. So the earlier procedures still work, but a copy of the voting key controls nothing.
 
-**Rejected by argument.** Operator keys in the genesis would also cover the time before the first checkpoints. But the network ID would have to cover them, which no released Go SDK could verify.
+**Prototype, not kept.** An optional operator key in the genesis would also cover the time before the first checkpoints. With it, the governance state rejected an operation of the voting key.
+But a genesis without that field had the same network ID and accepted the operation, so validators with the two copies would disagree about checkpoints. An ID that covers the keys could be verified by no released Go SDK.
 
 **Cost.** An operator who loses `seat.key` must be expelled and admitted again. A new network's first checkpoints have one operation for each seat.
 
@@ -18,7 +19,7 @@ So each recovery of a key that was only lost would offer the account to the gate
 
 | Rejected by argument | Why |
 |---|---|
-| The address is P + H(P, R)G | It reveals no signing key, and would work for new keys. But its secret is a scalar without a seed, which WebCrypto cannot import, so the TypeScript SDK could not sign. No payment has room for P. Not built |
+| The address is P + H(P, R)G | It reveals no signing key, and would work for new keys. But its secret is a scalar without a seed, which WebCrypto cannot import, so the TypeScript SDK could not sign. No payment has room for P. A prototype of the keys alone gave valid Ed25519 signatures, and only R opened the commitment. Its scalar, used as a seed, gave another address |
 | The wallet names a recovery key at its first funded use | It spends two deposits unasked, so a released program that pays its whole first deposit fails. The new key would lie beside the signing key, and leak with it. Before that use, the thief still comes first |
 
 No default helps an existing account, or a genesis seat before its first checkpoints.

@@ -23,5 +23,9 @@ If the restored network is still before that boundary, it cannot tell the change
 **Failed attempt.** A validator stopped with a conflict once f+1 members of its own configuration still sent messages of the previous one, 10 s after its first notice to each. That needs no earlier key, and the returning validator then reported the fork.
 But honest members look the same if they receive nothing. With 2 of 6 or 3 of 10 validators in that state across a change, all others stopped with a false conflict within 60 s of virtual time. The change was discarded.
 
+**A fix that works, and awaits a review.** A peer whose ledger contradicts a change answers its holder with the ledger's configuration and checkpoint, in a new message of wire version 10. The holder stops with the conflict once n-quorum+f+1 members of its own configuration have passed the boundary, so that its history can have no quorum.
+A peer first waits for 10 s and f requests, so that f+1 holders still stop it. That took about 40 lines, and `TestValidatorWithALostChangeReportsTheFork` passed. On seven processes, the returning validator reported `conflicting_checkpoint`, and the other six stayed healthy.
+With the holder as their join URL, all seven still stopped (one run each). It adds a reason to stop to R20, which needs an independent review, so it was not kept.
+
 **Tests.** `TestOneValidatorWithALostChangeStopsNoOther`, `TestChangeThatOverAFifthShowIsAConflictAndIsNotStored`, `TestStoredChangeOfAnotherHistoryIsAConflictAndIsNotPassedOn`, `TestArchiveSuppliesItsChangesOnlyWhenTheLedgerNeedsThem`, `TestObserverStatusOmitsAStaleMarkThatHasBeenCleared`.
 `TestLostChangeOfOneValidatorAtATimeStopsNoOther` has the two holders. `TestValidatorWithALostChangeReportsTheFork` and `TestErasedValidatorBesideALostChangeStopsNoOther` are expected to fail.

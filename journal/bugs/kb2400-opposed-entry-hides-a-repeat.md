@@ -15,5 +15,6 @@
 
 **What remains.** That gateway still answers for those payments only after the checkpoint: 7 to 11 of the payer's 14 to 18 next payments took over 2 s there, as 7 of 15 did before.
 A fix must let a validator adopt an entry that it has opposed. That changes a safety rule, and was not built.
+If the expiry divides the votes, the entry holds its coin at every validator. The tester saw 25 of 193 next ranged payments take over 2 s, and up to 7 s, in one run. Five replicas in virtual time show that delay with three votes, and not with five. A [margin at the batcher](kb2404-expired-entry-fails-reads.md) was built for KB2404, and not kept.
 
-**Tests.** `TestOpposedPaymentAndItsDependentsAreDatedBeforeTheirCheckpoint` and `TestPaymentThatAnOpposedEntryDelaysIsARepeatOnlyForALaterRequest`. `TestSuccessorOfAnOpposedPaymentNeedsNoCheckpoint` is expected to fail.
+**Tests.** `TestOpposedPaymentAndItsDependentsAreDatedBeforeTheirCheckpoint` and `TestPaymentThatAnOpposedEntryDelaysIsARepeatOnlyForALaterRequest`. `TestSuccessorOfAnOpposedPaymentNeedsNoCheckpoint` and `TestDividedVotesAtAnExpiryDelayNoLaterPayment` are expected to fail.

@@ -15,6 +15,9 @@ On five validator processes with right clocks and a floor that lagged by an hour
 It was not kept, because of its load. The floor lags for over a day after every outage, and in every new network. No batch certificate can answer a probe, so each proven read would then cost a collection of attestations, and above 128 validators a read poll at each attestor.
 [Attestations for each checkout](../batch-certificates.md#problem) took 28% of the datagrams at 2,000 validators, and grew in a congestion. A read must fail without its probe, or the liar would withhold that. So an ordinary outage would risk a day of overload and failed reads, to cover a fault beyond the bound for clients without an honest gateway. That load was not measured.
 
+A model reviewer proposed the probe only up to 128 validators. It was built again, and run on five validator processes after a real outage of 25 s. Eight reads of a balance took 0.79 to 1.21 s each, instead of 0.02 to 0.05 s.
+So also a small network would pay a second for every proven read, for a day after each restart of all validators. It was not kept.
+
 ## Dates and admission
 
 Let most running clocks jump by D at a restart. The validators then have the inputs of a real outage of D, in which the others have missed it. There the checkpoint must get the new time at once, or expired payments could be charged, and its date is right.

@@ -14,9 +14,14 @@
 
 **Failed attempt.** For the other sales, a build rejected every receipt of an earlier configuration. By (c), that rejects the honest ones too: after any change of the validators, no archive could prove an earlier payment of such a sale, and a till that repeats a submission would never get its outcome. It was not kept.
 
-**A fix that is left** for (c) with a connection is an accumulator of all snapshot roots in the header, so that the present validators vouch for an old one. It changes the header, the images and the archives, and was not built.
+**Prototype of an accumulator, not kept.** With all snapshot roots in a Merkle tree, the present validators could vouch for an old one, which covers (c) with a connection. Outside the validator, such a tree over 30 days of headers accepted the honest header and rejected a forged one.
+It took 2 µs a checkpoint, 82 MB for whoever serves the paths, and 672 bytes in a receipt. But the header's decoder rejects its root as a further field, in version 2 and as version 3, so every released SDK would fail at the activation.
+Stored receipts have no path either, so rejecting them is the failed attempt above.
 
-**Review.** A model found that the argument holds for (a), if the terminal hears only the adversary, and for (b). It named further partial fixes, none of which was built.
-A validator could erase a retired key itself, which is now a manual step, or keys could evolve; both cover only later leaks. For (b), a recent state could ship with the genesis.
+**Prototype of erasure, not kept.** A validator overwrote and deleted its key file once it could stop without a seat. Two of seven validator processes left, and did so. The network was then restored from an archive's backup from before their departure.
+Neither could start again, which left the bare quorum of five; a third departure would have left none. So it can lose a key that a restore needs, and it reaches no backup or standby.
+
+**Review.** A model found that the argument holds for (a), if the terminal hears only the adversary, and for (b). It named two further partial fixes, which were not built.
+Keys could evolve, which covers only later leaks, as erasure does. For (b), a recent state could ship with the genesis.
 
 **Tests.** `TestRetiredQuorumCannotPayALaterRequest` and `TestRetiredQuorumCannotProveACurrentAccountOrCheckpoint`. Expected to fail: `TestLiarsAndTwoRetiredKeysCannotAttestBeforeAnUpdate`, `TestRetiredKeysCannotMisleadATerminalWithoutAState` and `TestRetiredQuorumCannotForgeAReceipt`.
