@@ -62,7 +62,7 @@ type FareReaderConfig struct {
 	Limit uint64
 	// CaptureMargin is the time that a voucher must have left, for its upload and capture.
 	CaptureMargin time.Duration
-	// Denied holds the addresses of the reserves that have caused a loss.
+	// Denied holds the addresses of the reserves that have caused a loss. The address of an owner denies all its reserves.
 	Denied map[payment.Address]bool
 }
 
@@ -166,6 +166,8 @@ func (r *FareReader) checkVoucher(fare *Fare, reference payment.Reference) error
 		return fmt.Errorf("its endorsement is by the unknown key %s", fare.Voucher.Endorsement.Key)
 	case r.config.Denied[voucher.ComputeAddress()]:
 		return fmt.Errorf("its reserve %s is denied", voucher.ComputeAddress())
+	case r.config.Denied[voucher.Owner]:
+		return fmt.Errorf("its owner %s is denied", voucher.Owner)
 	case fare.Type == FareCompletion && int64(voucher.ExpiresAt) <= time.Now().Unix():
 		return fmt.Errorf("it has expired at %s", payment.FormatTime(voucher.ExpiresAt))
 	case fare.Type == FareCompletion: // The reader of its hold has checked the reference and the margin.

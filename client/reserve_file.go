@@ -143,6 +143,7 @@ func (f ReserveFile) AddEndorsement(endorsement payment.Endorsement) error {
 
 // SignVoucher returns a voucher for the payee, the amount and the reference of a reader's request. It needs no connection.
 // A repeated request gets the same voucher, also after its capture or a top-up, so a tap that has failed costs nothing more.
+// A reusable request is an error.
 func (f ReserveFile) SignVoucher(request payment.Request) (payment.EndorsedVoucher, ReserveStatus, error) {
 	var record voucherRecord
 	state, err := f.editState(func(state *reserveState) (err error) {
@@ -167,6 +168,8 @@ func (s *reserveState) recordVoucher(request payment.Request) (record voucherRec
 		return record, fmt.Errorf("%w: payee is %s, but the reserve is for %s", ErrSaleMismatch, request.Payee, s.Reserve.Operator)
 	case request.Amount == 0 || request.Reference == payment.Reference{}:
 		return record, errors.New("a voucher needs a request with an amount and a reference")
+	case request.IsReusable:
+		return record, errors.New("the request is reusable, so every ride would get the same voucher; a voucher needs a request with a new random reference")
 	case index >= 0 && s.findEndorsement(s.Vouchers[index].ExpiresAt) == nil: // The first format has kept only one.
 		return record, fmt.Errorf("the request has the voucher number %d, whose endorsement the file has not kept", s.Vouchers[index].Number)
 	case index >= 0:

@@ -31,6 +31,8 @@ type reserveOpening struct {
 	amount, deadline uint64
 	// state is the file after the latest edit. It is stored with the first one.
 	state *reserveState
+	// initialVouchers holds those that were signed before the call.
+	initialVouchers map[voucherNumber]bool
 	// checksUnusedNumbers is true until a current checkpoint has shown that no later copy of the file has a captured voucher.
 	checksUnusedNumbers bool
 	// hasOwnCheckpoint means that the reads follow the outcome of a payment of this call, so they are current whatever the device's clock is.
@@ -49,7 +51,7 @@ type endedPayment struct {
 
 // Open pays from wallet into the reserve for operator until amount is available, and locks it until deadline, unless it is locked for longer.
 // The result is proven by a checkpoint that holds the lock. The same call tops a reserve up, extends it, and continues after any error.
-// The operator then has to endorse the reserve.
+// Vouchers that are signed during the call are spent from amount. The operator then has to endorse the reserve.
 //
 // The error matches ErrReserveLocked if the ledger shows another file of the reserve, or a later copy of this one.
 // This file then signs nothing until that deadline has passed.
@@ -65,6 +67,10 @@ func (f ReserveFile) Open(ctx context.Context, wallet *Wallet, operator payment.
 		return ReserveStatus{}, err
 	}
 	o := &reserveOpening{file: f, wallet: wallet, client: c, amount: amount, deadline: uint64(deadline.Unix()), state: state, checksUnusedNumbers: state.Deadline > 0}
+	o.initialVouchers = map[voucherNumber]bool{}
+	for _, record := range state.Vouchers {
+		o.initialVouchers[voucherNumber{number: record.Number, expiresAt: record.ExpiresAt}] = true
+	}
 	if state.isReadOnly {
 		header, err := c.fetchHeader(ctx, nil)
 		if err != nil {
@@ -108,6 +114,17 @@ func (o *reserveOpening) editState(edit func(*reserveState)) error {
 	return err
 }
 
+// computeDeposit does not replace the vouchers that are signed during the call. Otherwise a tap during each deposit would require another one.
+func (o *reserveOpening) computeDeposit(state *reserveState) uint64 {
+	amount := o.amount
+	for _, record := range state.Vouchers {
+		if !o.initialVouchers[voucherNumber{number: record.Number, expiresAt: record.ExpiresAt}] {
+			amount -= min(amount, record.Amount)
+		}
+	}
+	return state.computeDeposit(amount)
+}
+
 // runStep records the ledger after previous, and sends at most one payment.
 func (o *reserveOpening) runStep(ctx context.Context, previous endedPayment) (ended endedPayment, isDone bool, err error) {
 	evidence, err := o.readEvidence(ctx, previous)
@@ -136,7 +153,7 @@ func (o *reserveOpening) runStep(ctx context.Context, previous endedPayment) (en
 			ErrReserveLocked, payment.FormatTime(max(evidence.deadline, evidence.grace.EndsAt)))
 	case hasOtherSigner && evidence.account.hasCurrentCheckpoint: // A checkpoint will soon show that its deadline has passed.
 		sleepFor(ctx, pollInterval)
-	case !hasOtherSigner && o.state.computeDeposit(o.amount) > 0:
+	case !hasOtherSigner && o.computeDeposit(o.state) > 0:
 		ended, err = o.sendDeposit(ctx)
 	case !hasOtherSigner && o.state.Deadline < o.deadline:
 		ended, err = o.startLock(ctx, evidence)
@@ -215,7 +232,7 @@ func (o *reserveOpening) sendDeposit(ctx context.Context) (endedPayment, error) 
 	}
 	reference, _ := NewReference()
 	if err := o.editState(func(state *reserveState) {
-		if amount := state.computeDeposit(o.amount); state.Deposit == nil && amount > 0 {
+		if amount := o.computeDeposit(state); state.Deposit == nil && amount > 0 {
 			state.Deposit = &pendingDeposit{
 				Amount: amount, TargetBalance: state.Balance + amount, Reference: reference,
 				ExpiresAt: uint64(time.Now().Add(depositLifetime).Unix()), LastEpoch: payment.ComputeLastEpoch(latestNumber, transferLifetime),

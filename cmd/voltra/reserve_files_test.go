@@ -21,3 +21,12 @@ func TestDenyListGrowsThroughALink(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, map[payment.Address]bool{listed: true, added: true}, denied)
 }
+
+// KB2423
+func TestReaderCommandRejectsAReusableRequest(t *testing.T) {
+	request := payment.Request{Payee: payment.NewKey([32]byte{1}).GetAddress(), Amount: 200, Reference: payment.Reference{1}, IsReusable: true}
+	command := newReserveVerifyCommand()
+	command.SilenceErrors, command.SilenceUsage = true, true
+	command.SetArgs([]string{"VOUCHER", "--request", request.FormatURI(), "--log", filepath.Join(t.TempDir(), "log")})
+	require.ErrorContains(t, command.Execute(), "--request is reusable")
+}

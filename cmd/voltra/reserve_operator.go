@@ -110,6 +110,9 @@ func newReserveVerifyCommand() *cobra.Command {
 			} else if flags.completesHold {
 				fare.Type = client.FareCompletion
 			}
+			if request.IsReusable && !flags.completesHold {
+				return cli.NewUsageError("--request is reusable, so one voucher would pass at every reader; run 'voltra payment request --offline' for each tap")
+			}
 			if err := fare.Voucher.UnmarshalText([]byte(arguments[0])); err != nil {
 				return cli.ExitError{Code: cli.ExitVerificationFailed, Err: err}
 			}
@@ -133,7 +136,7 @@ func newReserveVerifyCommand() *cobra.Command {
 	flags.sale.addFlags(command)
 	command.Flags().StringVar(&flags.logPath, "log", "", "file of the accepted fares; start a new one after each upload")
 	command.Flags().StringVar(&flags.limit, "limit", "20.00", "most that one log accepts of one reserve")
-	command.Flags().StringVar(&flags.denyPath, "deny-list", "", "file of the reserves to reject, from 'reserve capture'")
+	command.Flags().StringVar(&flags.denyPath, "deny-list", "", "file of the addresses of the reserves or owners to reject, as from 'reserve capture'")
 	command.Flags().StringSliceVar(&flags.endorsementKeys, "endorsement-key", nil, "public key whose endorsements count; can be repeated (default: the payee)")
 	command.Flags().DurationVar(&flags.captureMargin, "capture-margin", client.DefaultCaptureMargin, "time that a voucher must have left for its capture")
 	command.Flags().BoolVar(&flags.isHold, "hold", false, "log the amount as a hold, which is captured with its completion")

@@ -22,7 +22,7 @@ export interface FareReaderOptions {
   endorsementKeys?: readonly string[];
   /** The time that a voucher must have left for its upload and capture. The default is 48 hours. */
   captureMarginSeconds?: number;
-  /** The addresses of the reserves that have caused a loss, in lower case. */
+  /** The addresses of the reserves that have caused a loss, in lower case. The address of an owner denies all its reserves. */
   denied?: ReadonlySet<string>;
   /** The fares that the present log already holds. */
   log?: readonly Fare[];
@@ -56,9 +56,10 @@ export class FareReader {
   /**
    * Verifies a voucher for the request of this tap, whose reference must be new and random. A completion needs none. It returns the fare to append to
    * the log, as one line of JSON, before the gate opens. Client.captureFares and `voltra reserve capture` take that log. An accepted voucher is not final.
-   * It throws a VoucherRejectedError, or a RangeError if text is no voucher.
+   * It throws a VoucherRejectedError, or a RangeError if text is no voucher or the request is reusable.
    */
-  async acceptVoucher(text: string, { amount, reference = "" }: { amount: bigint; reference?: string }, type: Fare["type"] = "single"): Promise<Fare> {
+  async acceptVoucher(text: string, { amount, reference = "", isReusable }: { amount: bigint; reference?: string; isReusable?: boolean }, type: Fare["type"] = "single"): Promise<Fare> {
+    if (isReusable && type !== "completion") throw new RangeError("the request is reusable, so one voucher would pass at every reader; each tap needs a request with a new random reference");
     const { networkId, operator, endorsementKeys = [operator], captureMarginSeconds = DEFAULT_CAPTURE_MARGIN_SECONDS, denied, limit } = this.options;
     const voucher = parseVoucher(text);
     rejectUnless(voucher.operator === operator.toLowerCase(), `its operator is ${voucher.operator}, expected ${operator}`);
@@ -71,6 +72,7 @@ export class FareReader {
     }
     rejectUnless(voucher.expiresAt > Date.now() / 1000, "it has expired");
     rejectUnless(!denied?.has(await computeReserveAddress(voucher)), "its reserve is denied");
+    rejectUnless(!denied?.has(voucher.owner), `its owner ${voucher.owner} is denied`);
     // No await follows, so concurrent taps count each other.
     const { numberKey, totalKeys } = listKeys(voucher, type);
     const [ofEndorsement, ofReserve] = totalKeys.map((key) => (this.#totals.get(key) ?? 0n) + this.#computeExposure(voucher, type, amount));

@@ -37,6 +37,7 @@ interface EndedPayment {
 }
 
 const getNowSeconds = (): number => Math.floor(Date.now() / 1000);
+const formatRecordKey = ({ number, expires_at }: ReserveState["vouchers"][number]): string => `${number} ${expires_at}`;
 
 /** Reads the ledger, sends the one payment that is missing, and reads again, until a proof shows the amount and the deadline. */
 export class ReserveOpening {
@@ -44,9 +45,18 @@ export class ReserveOpening {
   #checksUnusedNumbers: boolean;
   /** The reads follow the outcome of a payment of this call, so they are current whatever the device's clock is. */
   #hasOwnCheckpoint = false;
+  /** Holds the keys of the vouchers that were signed before the call. */
+  readonly #initialVoucherKeys: ReadonlySet<string>;
 
   constructor(private readonly call: CertifiedCall, private readonly store: ReserveStore, private readonly wallet: Wallet, private readonly amount: bigint, private readonly deadline: number) {
     this.#checksUnusedNumbers = store.getState().deadline > 0;
+    this.#initialVoucherKeys = new Set(store.getState().vouchers.map(formatRecordKey));
+  }
+
+  /** Does not replace the vouchers that are signed during the call. Otherwise a tap during each deposit would require another one. */
+  #computeDeposit(state: ReserveState): bigint {
+    const amount = state.vouchers.reduce((rest, record) => (this.#initialVoucherKeys.has(formatRecordKey(record)) ? rest : rest - BigInt(record.amount)), this.amount);
+    return amount > 0n ? computeDeposit(state, amount) : 0n;
   }
 
   /** Records the ledger after previous, and sends at most one payment. It returns undefined once the reserve is open. */
@@ -65,7 +75,7 @@ export class ReserveOpening {
     }
     // A checkpoint will soon show that its deadline has passed.
     if (hasOtherSigner && evidence.account.hasCurrentCheckpoint) return waitMillis(POLL_INTERVAL_MILLIS, this.call.signal).then(() => ({}));
-    if (!hasOtherSigner && computeDeposit(state, this.amount) > 0n) return this.#sendDeposit();
+    if (!hasOtherSigner && this.#computeDeposit(state) > 0n) return this.#sendDeposit();
     if (!hasOtherSigner && state.deadline < this.deadline) return this.#startLock(evidence, state.deadline);
     if (hasOtherSigner || !isCurrent) throw new ReserveError("unproven", "no gateway proves the reserve in a recent checkpoint");
     return undefined;
@@ -107,7 +117,7 @@ export class ReserveOpening {
   async #sendDeposit(): Promise<EndedPayment> {
     const [latestNumber, newReference] = [await this.#readLatestNumber(), createReference()];
     const deposit = await this.store.editState((state) => {
-      const amount = computeDeposit(state, this.amount);
+      const amount = this.#computeDeposit(state);
       if (amount === 0n) return undefined;
       return (state.deposit ??= {
         amount: `${amount}`, target_balance: `${BigInt(state.balance) + amount}`, reference: newReference,

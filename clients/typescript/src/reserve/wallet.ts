@@ -61,6 +61,7 @@ export class ReserveWallet {
   /**
    * Pays from wallet until amount is available, and locks the reserve until deadline, in Unix seconds, unless it is locked for longer. The same call
    * tops it up, extends it, and continues after any error. The operator then has to endorse the reserve. The default timeout is a minute.
+   * Vouchers that are signed during the call are spent from amount.
    * It throws the ReserveError "locked" if the ledger shows another storage of the reserve, or a later copy of this one, which then signs nothing until that deadline.
    */
   async fundReserve(wallet: Wallet, amount: bigint, deadline: number, options: WaitOptions = {}): Promise<ReserveStatus> {
@@ -86,8 +87,9 @@ export class ReserveWallet {
     });
   }
 
-  /** Returns the text of a voucher for a reader's request, without a connection. A repeated request gets the same voucher, also after a top-up. It throws a ReserveError. */
-  async signVoucher({ payee, amount, reference: referenceText }: Sale): Promise<string> {
+  /** Returns the text of a voucher for a reader's request, without a connection. A repeated request gets the same voucher, also after a top-up. It throws a ReserveError, or a RangeError for a reusable request. */
+  async signVoucher({ payee, amount, reference: referenceText, isReusable }: Sale): Promise<string> {
+    if (isReusable) throw new RangeError("the request is reusable, so every ride would get the same voucher; a voucher needs a request with a new random reference");
     const reference = encodeHex(decodeHex(referenceText, 16, "reference"));
     if (encodeAddress(decodeAddress(payee)) !== this.reserve.operator) throw new SaleMismatchError(`payee is ${payee}, but the reserve is for ${this.reserve.operator}`);
     if (checkUint64(amount, 1n, "amount") && reference === ZERO_REFERENCE) throw new RangeError("a voucher needs a request with a reference");
