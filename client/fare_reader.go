@@ -36,7 +36,7 @@ type Fare struct {
 	Type    FareType                `json:"type"`
 	Amount  uint64                  `json:"amount,string"`
 	Voucher payment.EndorsedVoucher `json:"voucher"`
-	// TapID tells two completions of one voucher from one that is uploaded twice. AcceptVoucher sets it.
+	// TapID tells two taps with one voucher from one that is uploaded twice. AcceptVoucher sets it.
 	TapID payment.Reference `json:"tap_id,omitzero"`
 }
 
@@ -129,9 +129,7 @@ func (r *FareReader) AcceptVoucher(fare Fare, reference payment.Reference) error
 	if err := r.checkVoucher(&fare, reference); err != nil {
 		return fmt.Errorf("%w: %w", ErrVoucherRejected, err)
 	}
-	if fare.Type == FareCompletion {
-		fare.TapID, _ = NewReference()
-	}
+	fare.TapID, _ = NewReference()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := r.checkExposure(&fare); err != nil {

@@ -1,11 +1,14 @@
 package client
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/statefile"
 	"voltra.dev/voltra/payment"
 )
 
@@ -29,4 +32,44 @@ func TestReaderRejectsTheReservesOfADeniedOwner(t *testing.T) {
 		require.NoError(t, reader.Close())
 		require.ErrorIs(t, err, expectedError)
 	}
+}
+
+// KB2423. A reader cannot tell that another one has shown the same reference.
+func TestDepotReportsASecondRideWithOneReference(t *testing.T) {
+	for _, fareType := range []FareType{FareSingle, FareHold} {
+		runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+			f.requireReserve("reserve", 2000, testTerm)
+			request := newFareRequest(200)
+			var fares []Fare
+			for _, logName := range []string{"bus1", "bus2"} {
+				path := filepath.Join(f.directory, logName)
+				reader := requireValue(OpenFareReader(FareReaderConfig{NetworkID: f.GetID(), Operator: f.reserve.Operator, Path: path, Limit: 2000}))
+				voucher, _, err := f.getFile("reserve").SignVoucher(request)
+				require.NoError(t, err)
+				require.NoError(t, reader.AcceptVoucher(Fare{Type: fareType, Amount: 200, Voucher: voucher}, request.Reference))
+				require.NoError(t, reader.Close())
+				fares = append(fares, requireValue(ReadFares(path))...)
+			}
+			require.Equal(t, "captured 200; lost second_exit 200", f.captureFares("journal", append(fares, fares...)))
+			require.Equal(t, "captured_earlier 200", f.captureFares("journal", fares[:1]))
+			require.Equal(t, "captured_earlier 200; lost second_exit 200", f.captureFares("journal", fares[1:]))
+		})
+	}
+}
+
+// KB2521
+func TestOversizedJournalIsReplacedWithoutALoss(t *testing.T) {
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.requireReserve("reserve", 2000, testTerm)
+		fares, path := []Fare{f.takeFare("reserve", 200), f.takeFare("reserve", 300)}, filepath.Join(f.directory, "journal")
+		require.Equal(t, "captured 200", f.captureFares("journal", fares[:1]))
+		require.NoError(t, os.Truncate(path, statefile.MaxLogBytes+1)) // The file is sparse.
+		f.runCall(time.Minute, nil, func(c *Client) {
+			_, err := c.CaptureFares(t.Context(), DepotConfig{Key: transportKey, JournalPath: path}, fares)
+			require.ErrorContains(t, err, "exceeds its size limit of 2147483648 bytes; keep it, and repeat the capture with a new journal")
+		})
+		time.Sleep(time.Minute)
+		require.Equal(t, "captured_earlier 200; captured 300", f.captureFares("next.journal", fares))
+		require.EqualValues(t, 500, f.readRevenue())
+	})
 }

@@ -162,7 +162,13 @@ func (m *reserveModel) readLogs() (fares []Fare) {
 		require.True(m.t, err == nil || errors.Is(err, os.ErrNotExist), err)
 		fares = append(fares, logged...)
 	}
-	require.ElementsMatch(m.t, m.fares, fares)
+	var submittedFares []Fare
+	for _, fare := range fares {
+		require.NotZero(m.t, fare.TapID)
+		fare.TapID = payment.Reference{} // The reader has set it.
+		submittedFares = append(submittedFares, fare)
+	}
+	require.ElementsMatch(m.t, m.fares, submittedFares)
 	return fares
 }
 

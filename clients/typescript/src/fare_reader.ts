@@ -9,7 +9,7 @@ export interface Fare {
   /** Minor units, as a decimal string. */
   amount: string;
   voucher: string;
-  /** Tells two completions of one voucher from one that is uploaded twice. */
+  /** Tells two taps with one voucher from one that is uploaded twice. */
   tap_id?: string;
 }
 
@@ -80,7 +80,7 @@ export class FareReader {
     rejectUnless((ofEndorsement ?? 0n) <= voucher.endorsement.amount, `the fares at this reader would exceed the endorsed ${formatAmount(voucher.endorsement.amount)}`);
     rejectUnless((ofReserve ?? 0n) <= limit, `the fares of the reserve would exceed this reader's limit of ${formatAmount(limit)}`);
     this.#countFare(voucher, type, amount);
-    return { type, amount: `${amount}`, voucher: text.trim(), ...(type === "completion" && { tap_id: createReference() }) };
+    return { type, amount: `${amount}`, voucher: text.trim(), tap_id: createReference() };
   }
 
   /** Returns what a fare adds to the totals. A hold in the same log has counted for its completion. */

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import * as voltra from "../dist/index.js";
 import { network } from "./fixture.js";
+import { createStorage } from "./memory_storage.js";
 import { createRequest, getNowSeconds, operator, owner, startLedger, takeFare } from "./reserve_ledger.js";
 
 const TERM_SECONDS = 720 * 3600;
@@ -50,3 +51,13 @@ test("KB2426: a top-up ends while a voucher is signed during each deposit", asyn
   await assert.rejects(takeFare(reserveWallet, 1n), { code: "exhausted" });
   assert.equal(await ledger.captureFares(fares), "captured 300; captured 20; captured 1980");
 });
+
+for (const type of ["single", "hold"]) {
+  test(`KB2423: a depot reports a second ${type} fare with one reference`, async (context) => {
+    const [{ ledger, reserveWallet }, request, journal] = [await openFundedReserve(context), createRequest(200n), createStorage()];
+    const fares = await Promise.all([createReader(), createReader()].map(async (reader) => reader.acceptVoucher(await reserveWallet.signVoucher(request), request, type)));
+    assert.equal(await ledger.captureFares([...fares, ...fares], journal), "captured 200; lost second_exit 200");
+    assert.equal(await ledger.captureFares([fares[0]], journal), "captured_earlier 200");
+    assert.equal(await ledger.captureFares([fares[1]], journal), "captured_earlier 200; lost second_exit 200");
+  });
+}

@@ -19,7 +19,9 @@ test("vouchers and endorsements have the published text", async () => {
   assert.equal(await voltra.computeReserveAddress(reserve), vectors.address);
   assert.equal(await voltra.signEndorsement(networkId, operator, reserve, 2000n, 2 ** 32 - 1), vectors.endorsement);
   assert.equal(await voltra.signVoucher(networkId, owner, vectors.endorsement, { ...request, number: 33 }), vectors.voucher);
-  assert.deepEqual(await createReader().acceptVoucher(`${vectors.voucher}\r\n`, request), { type: "single", amount: "800", voucher: vectors.voucher });
+  const { tap_id: tapId, ...fare } = await createReader().acceptVoucher(`${vectors.voucher}\r\n`, request);
+  assert.deepEqual(fare, { type: "single", amount: "800", voucher: vectors.voucher });
+  assert.match(tapId, /^[0-9a-f]{32}$/);
   const gate = createReader({ log: [{ type: "hold", amount: "800", voucher: vectors.voucher }] });
   assert.match((await gate.acceptVoucher(vectors.voucher, { amount: 275n }, "completion")).tap_id, /^[0-9a-f]{32}$/);
   await assert.rejects(gate.acceptVoucher(vectors.voucher, { amount: 275n }, "completion"), /number 33/);

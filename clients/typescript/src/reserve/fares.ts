@@ -26,6 +26,8 @@ const PRECEDENCE: Fare["type"][] = ["hold", "completion", "single"];
 
 /** Reports whether the capture of chosen settles tap. A hold only bounds its completion, and one that is captured in full has paid for any exit. */
 function isPaidBy({ type, amount, tapId }: Tap, chosen: Tap): boolean {
+  // Two readers have shown one reference. A reader of an earlier release gives only a completion a tap_id.
+  if (type === chosen.type && tapId && chosen.tapId && tapId !== chosen.tapId) return false;
   return type === "hold" || (amount <= chosen.amount && (chosen.type === "hold" || (type === chosen.type && (type === "single" || tapId === chosen.tapId))));
 }
 

@@ -23,7 +23,9 @@ export class FareReader {
         for (const { type, amount, voucher } of options.log ?? [])
             this.#countFare(parseVoucher(voucher), type, parseUint64(amount, "amount"));
     }
-    async acceptVoucher(text, { amount, reference = "" }, type = "single") {
+    async acceptVoucher(text, { amount, reference = "", isReusable }, type = "single") {
+        if (isReusable && type !== "completion")
+            throw new RangeError("the request is reusable, so one voucher would pass at every reader; each tap needs a request with a new random reference");
         const { networkId, operator, endorsementKeys = [operator], captureMarginSeconds = DEFAULT_CAPTURE_MARGIN_SECONDS, denied, limit } = this.options;
         const voucher = parseVoucher(text);
         rejectUnless(voucher.operator === operator.toLowerCase(), `its operator is ${voucher.operator}, expected ${operator}`);
@@ -36,13 +38,14 @@ export class FareReader {
         }
         rejectUnless(voucher.expiresAt > Date.now() / 1000, "it has expired");
         rejectUnless(!denied?.has(await computeReserveAddress(voucher)), "its reserve is denied");
+        rejectUnless(!denied?.has(voucher.owner), `its owner ${voucher.owner} is denied`);
         const { numberKey, totalKeys } = listKeys(voucher, type);
         const [ofEndorsement, ofReserve] = totalKeys.map((key) => (this.#totals.get(key) ?? 0n) + this.#computeExposure(voucher, type, amount));
         rejectUnless(!this.#numberKeys.has(numberKey), `this reader has accepted number ${voucher.number} of the reserve before`);
         rejectUnless((ofEndorsement ?? 0n) <= voucher.endorsement.amount, `the fares at this reader would exceed the endorsed ${formatAmount(voucher.endorsement.amount)}`);
         rejectUnless((ofReserve ?? 0n) <= limit, `the fares of the reserve would exceed this reader's limit of ${formatAmount(limit)}`);
         this.#countFare(voucher, type, amount);
-        return { type, amount: `${amount}`, voucher: text.trim(), ...(type === "completion" && { tap_id: createReference() }) };
+        return { type, amount: `${amount}`, voucher: text.trim(), tap_id: createReference() };
     }
     #computeExposure(voucher, type, amount) {
         const heldAmount = type === "completion" ? this.#totals.get(listKeys(voucher, type).holdKey) ?? 0n : 0n;

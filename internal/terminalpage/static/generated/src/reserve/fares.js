@@ -1,6 +1,8 @@
 import { CHECKPOINT_TIME_MARGIN_SECONDS, getCaptureTime, getRegisterExpiry, isCapturable } from "./payments.js";
 const PRECEDENCE = ["hold", "completion", "single"];
 function isPaidBy({ type, amount, tapId }, chosen) {
+    if (type === chosen.type && tapId && chosen.tapId && tapId !== chosen.tapId)
+        return false;
     return type === "hold" || (amount <= chosen.amount && (chosen.type === "hold" || (type === chosen.type && (type === "single" || tapId === chosen.tapId))));
 }
 export function mergeTaps(taps, journaled, capturesOpenHolds) {

@@ -14,6 +14,7 @@ const MAX_CONCURRENT_REGISTER_READS = 8;
 const MAX_CLOCK_LEAD_MILLIS = 27 * 3600 * 1000;
 const TRANSIENT_LOCK_CODES = ["expired", "insufficient_funds"];
 const getNowSeconds = () => Math.floor(Date.now() / 1000);
+const formatRecordKey = ({ number, expires_at }) => `${number} ${expires_at}`;
 export class ReserveOpening {
     call;
     store;
@@ -22,6 +23,7 @@ export class ReserveOpening {
     deadline;
     #checksUnusedNumbers;
     #hasOwnCheckpoint = false;
+    #initialVoucherKeys;
     constructor(call, store, wallet, amount, deadline) {
         this.call = call;
         this.store = store;
@@ -29,6 +31,11 @@ export class ReserveOpening {
         this.amount = amount;
         this.deadline = deadline;
         this.#checksUnusedNumbers = store.getState().deadline > 0;
+        this.#initialVoucherKeys = new Set(store.getState().vouchers.map(formatRecordKey));
+    }
+    #computeDeposit(state) {
+        const amount = state.vouchers.reduce((rest, record) => (this.#initialVoucherKeys.has(formatRecordKey(record)) ? rest : rest - BigInt(record.amount)), this.amount);
+        return amount > 0n ? computeDeposit(state, amount) : 0n;
     }
     async runStep(previous) {
         const evidence = await this.#readEvidence(previous);
@@ -48,7 +55,7 @@ export class ReserveOpening {
         }
         if (hasOtherSigner && evidence.account.hasCurrentCheckpoint)
             return waitMillis(POLL_INTERVAL_MILLIS, this.call.signal).then(() => ({}));
-        if (!hasOtherSigner && computeDeposit(state, this.amount) > 0n)
+        if (!hasOtherSigner && this.#computeDeposit(state) > 0n)
             return this.#sendDeposit();
         if (!hasOtherSigner && state.deadline < this.deadline)
             return this.#startLock(evidence, state.deadline);
@@ -88,7 +95,7 @@ export class ReserveOpening {
     async #sendDeposit() {
         const [latestNumber, newReference] = [await this.#readLatestNumber(), createReference()];
         const deposit = await this.store.editState((state) => {
-            const amount = computeDeposit(state, this.amount);
+            const amount = this.#computeDeposit(state);
             if (amount === 0n)
                 return undefined;
             return (state.deposit ??= {

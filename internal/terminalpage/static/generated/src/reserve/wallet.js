@@ -62,7 +62,9 @@ export class ReserveWallet {
             replaceEndorsement(state, text.trim());
         });
     }
-    async signVoucher({ payee, amount, reference: referenceText }) {
+    async signVoucher({ payee, amount, reference: referenceText, isReusable }) {
+        if (isReusable)
+            throw new RangeError("the request is reusable, so every ride would get the same voucher; a voucher needs a request with a new random reference");
         const reference = encodeHex(decodeHex(referenceText, 16, "reference"));
         if (encodeAddress(decodeAddress(payee)) !== this.reserve.operator)
             throw new SaleMismatchError(`payee is ${payee}, but the reserve is for ${this.reserve.operator}`);
