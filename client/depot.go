@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/statefile"
 	"voltra.dev/voltra/payment"
@@ -53,7 +54,7 @@ const (
 	LossNumberUsed Loss = "number_used"
 	LossUnfunded   Loss = "unfunded"
 	LossExpired    Loss = "expired"
-	// LossSecondExit is a fare of a voucher that another fare has used. A rider who taps out at two gates causes one too.
+	// LossSecondExit is a fare of a voucher that another fare has used. A rider who taps out at two gates causes one too, as do two readers that show one reference.
 	LossSecondExit Loss = "second_exit"
 	// LossInvalid is a fare that no reader of this operator accepts.
 	LossInvalid Loss = "invalid"
@@ -146,7 +147,9 @@ type depot struct {
 // An error is about the journal.
 func (c *Client) CaptureFares(ctx context.Context, config DepotConfig, fares []Fare) (captures []Capture, err error) {
 	journal, records, err := statefile.OpenLog(config.JournalPath, maxJournalLineBytes, (*journalRecord).checkFields)
-	if err != nil {
+	if errors.Is(err, inputfile.ErrTooLarge) {
+		return nil, fmt.Errorf("%w; keep it, and repeat the capture with a new journal, which captures no fare twice and reports earlier ones as %s or %s", err, CaptureEarlier, CaptureUnattributed)
+	} else if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, journal.Close()) }()

@@ -51,7 +51,10 @@ func (d *depot) mergeFares(fares []Fare, capturesOpenHolds bool) (settling []*Fa
 
 // isPaidBy reports whether the capture of chosen settles fare, which has the same voucher.
 func isPaidBy(fare, chosen *Fare) bool {
+	hasTapIDs := fare.TapID != payment.Reference{} && chosen.TapID != payment.Reference{} // A reader of an earlier release gives one only to a completion.
 	switch {
+	case fare.Type == chosen.Type && hasTapIDs && fare.TapID != chosen.TapID: // Two readers have shown one reference.
+		return false
 	case fare.Type == FareHold: // It only bounds its completion.
 		return true
 	case fare.Amount > chosen.Amount:
