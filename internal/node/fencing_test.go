@@ -15,6 +15,7 @@ import (
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/fencing"
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/internal/storage/storagetest"
@@ -180,4 +181,33 @@ func TestRegisterThatWasResetOnACopyDoesNotVerifyIt(t *testing.T) {
 	require.NoError(t, storage.Vouch(copies[0]))
 	require.NoError(t, storage.ReplaceRegister(copies[1], validator.register.resetValue))
 	require.ErrorIs(t, storage.Vouch(copies[1]), storage.ErrUnverifiedCopy)
+}
+
+func TestRegisterThatWasResetBeforeTheProofHidesNoRollback(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2530", "in chain but got nil") {
+		return
+	}
+	validator := newFencedValidator(t)
+	require.NoError(t, storage.ReplaceRegister(validator.original, validator.register.resetValue))
+	options := validator.chain.GetOptions(nil)
+	options.Directory = validator.original // An image opens like the original.
+	store, _ := storagetest.OpenStore(t, options)
+	require.NoError(t, store.SetStale(true))
+	require.NoError(t, store.Close())
+	require.ErrorIs(t, storage.Vouch(validator.original), storage.ErrIncomplete)
+}
+
+func TestResetOfTheRegisterEndsAVouchThatReliedOnIt(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2530", "the copy starts as current") {
+		return
+	}
+	validator, copied := newFencedValidator(t), t.TempDir()
+	options := validator.chain.GetOptions(nil)
+	options.Directory = validator.original
+	store, _ := storagetest.OpenStore(t, options)
+	require.NoError(t, os.CopyFS(copied, os.DirFS(validator.original)))
+	require.NoError(t, store.Close())
+	require.NoError(t, storage.Vouch(copied))
+	require.NoError(t, storage.ReplaceRegister(copied, validator.register.resetValue))
+	require.True(t, validator.startOn(t, copied).isStale, "the copy starts as current")
 }
