@@ -123,8 +123,11 @@ func TestLateCaptureDeniesNoHonestRider(t *testing.T) {
 	})
 }
 
-// KB2102. The endorsed amount is 2000.
+// The endorsed amount is 2000.
 func TestLateCaptureOfAnotherJournalDeniesNoHonestRider(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2102", "lost unfunded 2000 dishonest") {
+		return
+	}
 	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
 		expired := f.openIgnoringGrace()
 		fare := f.takeFare("reserve", 2000)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"voltra.dev/voltra/internal/inputfile"
@@ -126,9 +125,6 @@ type depot struct {
 	registerReads sync.Map
 	// fetchLatestHeader asks the gateways once.
 	fetchLatestHeader func() (*ledger.Header, error)
-
-	// hasProvenGrace is set if the ledger has had a grace at the explanation of an unfunded fare.
-	hasProvenGrace atomic.Bool
 
 	finalMutex    sync.Mutex
 	finalCaptures map[voucherNumber]payment.Signed // of this call

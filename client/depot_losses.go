@@ -34,11 +34,6 @@ func (d *depot) explainRefusal(ctx context.Context, task *captureTask) error {
 			return err
 		}
 		classifyRefusal(&classified, voucher, account, register, grace, now)
-		if classified.Loss == LossUnfunded && classified.IsOwnerDishonest {
-			if err := d.checkEarlierGrace(ctx, account.Checkpoint.Number); err != nil {
-				return err
-			}
-		}
 		// An older checkpoint can lack the deposit that the voucher was signed for, or its capture. A register only rises.
 		if classified.Status != CaptureLost || account.hasCurrentCheckpoint && d.startTime.Sub(account.Checkpoint.Cutoff) <= maxClockOffset {
 			if *capture = classified; capture.Status == CaptureUnattributed {

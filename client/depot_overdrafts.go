@@ -59,18 +59,8 @@ func (d *depot) setLateAmount(record *journalRecord) {
 	}
 }
 
-// checkEarlierGrace sets hasProvenGrace. The ledger shows only the latest grace, and not the start of a term, so any grace counts.
-func (d *depot) checkEarlierGrace(ctx context.Context, minCheckpoint uint64) error {
-	grace, err := d.client.readCaptureGrace(ctx, minCheckpoint)
-	if err == nil && grace.EndsAt != 0 {
-		d.hasProvenGrace.Store(true)
-	}
-	return err
-}
-
 // attributeOverdrafts runs after all captures. It clears IsOwnerDishonest of each unfunded fare that late captures can explain.
 // An honest wallet's uncaptured fares are at most the balance plus those captures, and the balance is below that fare.
-// After a grace, another journal can have late captures. An honest wallet's uncaptured fares are then at most the endorsed amount.
 func (d *depot) attributeOverdrafts(fares []*Fare, captures []Capture) {
 	type reserveTerm struct {
 		reserve   payment.Reserve
@@ -82,14 +72,9 @@ func (d *depot) attributeOverdrafts(fares []*Fare, captures []Capture) {
 			refusedAmounts[voucher] = record.Payment.Amount
 		}
 	}
-	endorsedAmounts := map[reserveTerm]uint64{}
 	for index, fare := range fares {
-		voucher := fare.Voucher.Voucher
 		if captures[index].Loss == LossUnfunded {
-			refusedAmounts[voucher] = captures[index].Amount
-		}
-		if term := (reserveTerm{voucher.Reserve, voucher.ExpiresAt}); captures[index].Loss != LossInvalid {
-			endorsedAmounts[term] = max(endorsedAmounts[term], fare.Voucher.Endorsement.Amount)
+			refusedAmounts[fare.Voucher.Voucher] = captures[index].Amount
 		}
 	}
 	reserveLateAmounts := map[payment.Reserve]uint64{}
@@ -101,9 +86,7 @@ func (d *depot) attributeOverdrafts(fares []*Fare, captures []Capture) {
 	}
 	for index, fare := range fares {
 		capture, voucher := &captures[index], &fare.Voucher.Voucher
-		term := reserveTerm{voucher.Reserve, voucher.ExpiresAt}
-		isExplained := termAmounts[term]-capture.Amount < reserveLateAmounts[voucher.Reserve] || d.hasProvenGrace.Load() && termAmounts[term] <= endorsedAmounts[term]
-		if capture.Loss == LossUnfunded && isExplained {
+		if capture.Loss == LossUnfunded && termAmounts[reserveTerm{voucher.Reserve, voucher.ExpiresAt}]-capture.Amount < reserveLateAmounts[voucher.Reserve] {
 			capture.IsOwnerDishonest = false
 		}
 	}

@@ -8,13 +8,13 @@
 
 **Cost.** A dishonest rider with a late capture is denied later: after that sum and one more fare, in each term, for as long as the journal is kept. Each reader's limit still holds.
 
-**Fixed: the denial with another journal.** A reviewer proposed to deny nobody for `unfunded` in a term that follows a grace. The ledger shows only its latest grace, and not the start of a term, so that would end this denial for good after one outage of 10 s.
-Both SDKs bound it instead: once the ledger has had a grace, an unfunded fare is a proof only if the refused fares of its term exceed the endorsed amount. An honest wallet signs no more than the balance that it has read.
+**Failed attempt: the denial with another journal.** A reviewer proposed to deny nobody for `unfunded` in a term that follows a grace. The ledger shows only its latest grace, and not the start of a term, so that would end this denial for good after one outage of 10 s.
+A build of both SDKs bounded it instead: once the ledger has had a grace, an unfunded fare was a proof only if the refused fares of its term exceed the endorsed amount. An honest wallet signs no more than the balance that it has read.
 On five validator processes, with the released wallet and an outage of 90 s, the previous build denied the rider for a fare of 15.00 of 20.00. Neither SDK did, and both denied the rider after another 11.00 (one run).
 
-**Cost.** From a network's first grace on, a dishonest rider can overdraw the endorsed amount once in each term and journal before the denial. Each such fare is listed as `unfunded` with its owner, and takes one more account read.
+It was undone. From a network's first grace on, any dishonest rider could have overdrawn the endorsed amount in each term and journal without a denial. That loss has no end, whereas the wrong denial ends with the wallets' upgrade and loses no money.
 
-**Open: the overdraft,** and the denial by a released depot. With another journal, the denial also remains if the late capture has lowered the balance before the endorsement. The new fare is captured after a top-up. Without the grace, the operator lost all old fares of every rider in the same outage, for good.
+**Open: the overdraft,** and the denial by a released depot or with another journal. The new fare is captured after a top-up. Without the grace, the operator lost all old fares of every rider in the same outage, for good.
 
 | Not built | Why |
 |---|---|
@@ -24,4 +24,4 @@ On five validator processes, with the released wallet and an outage of 90 s, the
 **No rule pays all fares.** A released wallet cannot be changed, and signs for the whole balance B beside old fares of F. The ledger holds only B. So a rule can only refuse the old fares, refuse the new ones, or keep that `open` from succeeding, which needs no payment within an extended term.
 A grace only for reserves whose lock has a reference, which released wallets omit, chooses the first. That is [KB1614](kb1614-outage-across-deadline.md) again for each released wallet, also for one that opens nothing, and no top-up repairs it. It was not built.
 
-**Tests.** `TestLateCaptureDeniesNoHonestRider`, `TestLateCaptureOfAnotherJournalDeniesNoHonestRider`, and KB2102 in `reserve_faults.test.js`. `TestWalletThatIgnoresTheGraceFundsItsNextTerm` is expected to fail.
+**Tests.** `TestLateCaptureDeniesNoHonestRider`, and KB2102 in `reserve_faults.test.js`. `TestWalletThatIgnoresTheGraceFundsItsNextTerm` and `TestLateCaptureOfAnotherJournalDeniesNoHonestRider` are expected to fail.

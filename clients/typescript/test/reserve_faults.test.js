@@ -2,7 +2,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import * as voltra from "../dist/index.js";
 import { beginLock, endLock } from "../dist/reserve/ownership.js";
-import { DEADLINE_REGISTER } from "../dist/reserve/payments.js";
 import { attestOutcome, genesis, network, startGateways } from "./fixture.js";
 import { createStorage } from "./memory_storage.js";
 import { createRequest, getNowSeconds, operator, owner, reserve, startLedger, takeFare } from "./reserve_ledger.js";
@@ -295,21 +294,8 @@ test("KB2102: a late capture denies no honest rider", async (context) => {
   assert.equal(await ledger.captureFares([expired], journal), "captured 1000");
   assert.equal(await ledger.captureFares([fare], journal), "lost unfunded 1500");
 
-  assert.equal(await ledger.captureFares([await createExcessFare(ledger, 1500n)], journal), "lost unfunded 1500 dishonest", "the late capture does not explain both fares");
-});
-
-/** Signs a voucher for the endorsed amount 2000 without the reserve's storage. */
-async function createExcessFare(ledger, amount) {
-  const endorsement = await voltra.signEndorsement(network.id, operator, reserve, 2000n, Number(ledger.registers.get(DEADLINE_REGISTER)));
-  return { type: "single", amount: `${amount}`, voucher: await voltra.signVoucher(network.id, owner, endorsement, { ...createRequest(amount), number: 999 }) };
-}
-
-test("KB2102: a late capture of another journal denies no honest rider", async (context) => {
-  const [ledger, journal] = [await startLedger(context), createStorage()];
-  const wallet = await ledger.openStorage();
+  ledger.balance = 5000n;
   await ledger.fundReserve(wallet, 2000n, HOUR_SECONDS);
-  const fare = await takeFare(wallet, 2000n);
-  [ledger.balance, ledger.grace] = [1000n, { startsAt: getNowSeconds() - 2 * HOUR_SECONDS, endsAt: getNowSeconds() - 1 }];
-  assert.equal(await ledger.captureFares([fare], journal), "lost unfunded 2000");
-  assert.equal(await ledger.captureFares([await createExcessFare(ledger, 1001n)], journal), "lost unfunded 1001 dishonest");
+  ledger.balance = 1000n;
+  assert.equal(await ledger.captureFares([await takeFare(wallet, 1500n)], journal), "lost unfunded 1500 dishonest", "the late capture does not explain both fares");
 });

@@ -49,7 +49,7 @@ export interface Capture extends CaptureState, Pick<Voucher, "owner" | "number" 
 }
 
 interface Item {
-  voucher: EndorsedVoucher;
+  voucher: Voucher;
   tap: Tap;
   capture: Capture;
   /** The latest capture of the voucher. */
@@ -141,8 +141,6 @@ class Depot {
   readonly #registerReads = new Map<string, Promise<Account>>();
   /** The late captures of this call, until checkLateCaptures. */
   readonly #uncheckedLateRecords: JournalRecord[] = [];
-  /** The ledger has had a grace at the explanation of an unfunded fare. It shows only the latest one, and not the start of a term, so any grace counts. */
-  #hasProvenGrace = false;
   #latestHeader: Promise<Header | undefined> | undefined;
   #lastEpoch: { value: Promise<number>; expiryMillis: number } | undefined;
 
@@ -159,8 +157,8 @@ class Depot {
 
   /** Returns the results that need no connection. Those with the status "unknown" are due. */
   async mergeFares(fares: Iterable<ParsedFare>, capturesOpenHolds: boolean): Promise<Item[]> {
-    const [items, groups] = [[] as Item[], new Map<string, { voucher: EndorsedVoucher; taps: Tap[] }>()];
-    const addItem = async (voucher: EndorsedVoucher, { tap, ...state }: CaptureState & { tap: Tap; detail?: string }) => {
+    const [items, groups] = [[] as Item[], new Map<string, { voucher: Voucher; taps: Tap[] }>()];
+    const addItem = async (voucher: Voucher, { tap, ...state }: CaptureState & { tap: Tap; detail?: string }) => {
       const { owner, number, reference } = voucher;
       items.push({ voucher, tap, record: this.journal.getRecord(voucher), capture: { reserve: await computeReserveAddress(voucher), owner, number, reference, amount: tap.amount, ...state } });
     };
@@ -313,7 +311,6 @@ class Depot {
   /**
    * Runs after all captures. It clears isOwnerDishonest of each unfunded fare that late captures can explain, which a wallet of wire version 9 does not expect.
    * An honest wallet's uncaptured fares are at most the balance plus those captures, and the balance is below that fare.
-   * After a grace, another journal can have late captures. An honest wallet's uncaptured fares are then at most the endorsed amount.
    */
   attributeOverdrafts(items: readonly Item[]): void {
     const [lateAmounts, termAmounts] = [new Map<string, bigint>(), new Map<string, bigint>()];
@@ -326,11 +323,8 @@ class Depot {
       else if (status === "refused" && !unfundedItems.has(formatVoucherKey(voucher))) addAmount(termAmounts, formatTermKey(voucher), payment.amount);
     }
     for (const { voucher, capture } of unfundedItems.values()) addAmount(termAmounts, formatTermKey(voucher), capture.amount);
-    const coveringItems = items.filter(({ voucher, capture }) => capture.loss !== "invalid" && (termAmounts.get(formatTermKey(voucher)) ?? 0n) <= voucher.endorsement.amount);
-    const excusedTerms = new Set(this.#hasProvenGrace ? coveringItems.map(({ voucher }) => formatTermKey(voucher)) : []);
     for (const { voucher, capture } of unfundedItems.values()) {
-      const term = formatTermKey(voucher);
-      if (excusedTerms.has(term) || termAmounts.get(term)! - capture.amount < (lateAmounts.get(formatReserveKey(voucher)) ?? 0n)) capture.isOwnerDishonest = false;
+      if (termAmounts.get(formatTermKey(voucher))! - capture.amount < (lateAmounts.get(formatReserveKey(voucher)) ?? 0n)) capture.isOwnerDishonest = false;
     }
   }
 
@@ -396,7 +390,6 @@ class Depot {
         if (state.status === "lost" && journaled && !register.isVerified) { // An absent register is only a claim.
           throw new Error(`the journal has the final capture ${await computePaymentId(this.#networkId, journaled)} of its number, but no gateway proves its register; list other gateways, or check a statement after a restore of the network`);
         }
-        if (state.loss === "unfunded" && state.isOwnerDishonest && (await readCaptureGrace(call, checkpoint!.number)).endsAt > 0) this.#hasProvenGrace = true;
         // An older checkpoint can lack the deposit that the voucher was signed for, or its capture. A register only rises.
         if (state.status !== "lost" || (hasCurrentCheckpoint && this.#startMillis - checkpoint!.cutoffMillis <= MAX_CLOCK_OFFSET_MILLIS)) {
           Object.assign(capture, state);

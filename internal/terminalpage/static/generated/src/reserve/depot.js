@@ -76,7 +76,6 @@ class Depot {
     #startMillis = Date.now();
     #registerReads = new Map();
     #uncheckedLateRecords = [];
-    #hasProvenGrace = false;
     #latestHeader;
     #lastEpoch;
     constructor(call, key, journal) {
@@ -248,11 +247,8 @@ class Depot {
         }
         for (const { voucher, capture } of unfundedItems.values())
             addAmount(termAmounts, formatTermKey(voucher), capture.amount);
-        const coveringItems = items.filter(({ voucher, capture }) => capture.loss !== "invalid" && (termAmounts.get(formatTermKey(voucher)) ?? 0n) <= voucher.endorsement.amount);
-        const excusedTerms = new Set(this.#hasProvenGrace ? coveringItems.map(({ voucher }) => formatTermKey(voucher)) : []);
         for (const { voucher, capture } of unfundedItems.values()) {
-            const term = formatTermKey(voucher);
-            if (excusedTerms.has(term) || termAmounts.get(term) - capture.amount < (lateAmounts.get(formatReserveKey(voucher)) ?? 0n))
+            if (termAmounts.get(formatTermKey(voucher)) - capture.amount < (lateAmounts.get(formatReserveKey(voucher)) ?? 0n))
                 capture.isOwnerDishonest = false;
         }
     }
@@ -309,8 +305,6 @@ class Depot {
                 if (state.status === "lost" && journaled && !register.isVerified) {
                     throw new Error(`the journal has the final capture ${await computePaymentId(this.#networkId, journaled)} of its number, but no gateway proves its register; list other gateways, or check a statement after a restore of the network`);
                 }
-                if (state.loss === "unfunded" && state.isOwnerDishonest && (await readCaptureGrace(call, checkpoint.number)).endsAt > 0)
-                    this.#hasProvenGrace = true;
                 if (state.status !== "lost" || (hasCurrentCheckpoint && this.#startMillis - checkpoint.cutoffMillis <= MAX_CLOCK_OFFSET_MILLIS)) {
                     Object.assign(capture, state);
                     return register.checkpoint?.number ?? 0;
