@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/statefile"
 	"voltra.dev/voltra/payment"
 )
@@ -34,27 +35,42 @@ func TestReaderRejectsTheReservesOfADeniedOwner(t *testing.T) {
 	}
 }
 
+func takeRidesWithOneReference(t *testing.T, f *reserveFixture, fareType FareType) []Fare {
+	f.requireReserve("reserve", 2000, testTerm)
+	request := newFareRequest(200)
+	var fares []Fare
+	for _, logName := range []string{"bus1", "bus2"} {
+		path := filepath.Join(f.directory, logName)
+		reader := requireValue(OpenFareReader(FareReaderConfig{NetworkID: f.GetID(), Operator: f.reserve.Operator, Path: path, Limit: 2000}))
+		voucher, _, err := f.getFile("reserve").SignVoucher(request)
+		require.NoError(t, err)
+		require.NoError(t, reader.AcceptVoucher(Fare{Type: fareType, Amount: 200, Voucher: voucher}, request.Reference))
+		require.NoError(t, reader.Close())
+		fares = append(fares, requireValue(ReadFares(path))...)
+	}
+	return fares
+}
+
 // KB2423. A reader cannot tell that another one has shown the same reference.
 func TestDepotReportsASecondRideWithOneReference(t *testing.T) {
 	for _, fareType := range []FareType{FareSingle, FareHold} {
 		runWithReserve(t, func(t *testing.T, f *reserveFixture) {
-			f.requireReserve("reserve", 2000, testTerm)
-			request := newFareRequest(200)
-			var fares []Fare
-			for _, logName := range []string{"bus1", "bus2"} {
-				path := filepath.Join(f.directory, logName)
-				reader := requireValue(OpenFareReader(FareReaderConfig{NetworkID: f.GetID(), Operator: f.reserve.Operator, Path: path, Limit: 2000}))
-				voucher, _, err := f.getFile("reserve").SignVoucher(request)
-				require.NoError(t, err)
-				require.NoError(t, reader.AcceptVoucher(Fare{Type: fareType, Amount: 200, Voucher: voucher}, request.Reference))
-				require.NoError(t, reader.Close())
-				fares = append(fares, requireValue(ReadFares(path))...)
-			}
+			fares := takeRidesWithOneReference(t, f, fareType)
 			require.Equal(t, "captured 200; lost second_exit 200", f.captureFares("journal", append(fares, fares...)))
 			require.Equal(t, "captured_earlier 200", f.captureFares("journal", fares[:1]))
 			require.Equal(t, "captured_earlier 200; lost second_exit 200", f.captureFares("journal", fares[1:]))
 		})
 	}
+}
+
+func TestSecondRideWithOneReferenceIsCharged(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2423", "the second ride is free") {
+		return
+	}
+	runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+		f.captureFares("journal", takeRidesWithOneReference(t, f, FareSingle))
+		require.EqualValues(t, 400, f.readRevenue(), "the second ride is free")
+	})
 }
 
 // KB2521

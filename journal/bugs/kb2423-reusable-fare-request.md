@@ -1,6 +1,6 @@
 # KB2423: rides with one request were charged once, without a loss
 
-**Found by** a model tester, on real processes. Three buses showed the operator's reusable request. Each accepted the rider's voucher, and `capture` reported one fare, no loss and exit code 0.
+**Narrowed. Found by** a model tester, on real processes. Three buses showed the operator's reusable request. Each accepted the rider's voucher, and `capture` reported one fare, no loss and exit code 0.
 
 **Cause.** A wallet returns the same voucher for the same amount and reference, so that a failed tap costs nothing. Neither it nor a reader looked at `reusable`. The lines of the three logs were equal, so the depot took them for one log that was uploaded three times.
 
@@ -11,4 +11,4 @@ A fixed reference in any other request looks like a repeated tap to the wallet, 
 
 **Cost.** A line of a log, and each of its journal lines, grows by 44 bytes. A reader that verifies one tap again in a new log causes a `second_exit`.
 
-**Tests.** `TestReserveFileSignsNoReusableRequest`, `TestReaderCommandRejectsAReusableRequest`, `TestDepotReportsASecondRideWithOneReference`, `testdata/depot_vectors.json`, and KB2423 in `fare_requests.test.js`.
+**Tests.** `TestReserveFileSignsNoReusableRequest`, `TestReaderCommandRejectsAReusableRequest`, `TestDepotReportsASecondRideWithOneReference`, `testdata/depot_vectors.json`, and KB2423 in `fare_requests.test.js`. `TestSecondRideWithOneReferenceIsCharged` is expected to fail.
