@@ -248,7 +248,7 @@ The [benchmarks](../../docs/reference/benchmarks.md#recovery-from-a-congestion) 
 No attempt was kept. The misses remain, a lost forward would cost a timeout, and a liar can pack a payment twice without any repetition.
 
 **Cause.** Requests are about half of the demand for the processors in seeds 3 and 38. On a slow host they compete with the rounds and with the execution of a checkpoint, which waited for up to 4 s.
-The last row removes that competition. It also raises the goodput of `TestOverloadOfCheckoutsKeepsTheGoodputOfSlowHosts` from 1,050 to 3,164 a second, where 1,620 pass. It was not run with 130 validators.
+The last row removes that competition. It also raises the goodput of seed 2 in `TestOverloadOfCheckoutsKeepsTheGoodputOfSlowHosts` from 1,050 to 3,164 a second, where 1,620 pass. It was not run with 130 validators.
 
 **That row is no fix.** It changes the model, in which no request waits for that thread. A real validator [gives requests the lowest priority](../connection-turns.md#design), except while it rejects a backlog,
 which it must do within a second. So the requests that reach a slow host must fall, and the [bounds at the terminals](kb24-collapse-under-overload.md#a-token-bucket-at-the-terminals) failed.
