@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/knownbug"
@@ -66,24 +65,17 @@ func TestRangedRequestIsPaidOnceByAnyFile(t *testing.T) {
 	})
 }
 
-// KB240. One gateway is silent, and one lists an invented payment without a proof.
-func TestFaultyGatewaysDelayNoRangedPurchaseOfASecondPhone(t *testing.T) {
+// KB240
+func TestRangedPurchaseOfASecondPhoneMakesNoQuery(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
 		requirePaid(t, wallet, newRangedRequest(1, 1), false)
 		for round := range byte(5) {
 			f.spendCoins(3)
-			invented := newRangedRequest(350, 10+round).NewRangedPayment()
-			claim := payment.SalePayment{Payer: wallet.GetAddress(), Amount: 350, ExpiresAt: payment.FormatTime(invented.ExpiresAt + 1), Epoch: fakeEpoch, RangedFields: invented.GetRangedFields()}
-			lyingGateway := routeRequests("/sales/", func(writer http.ResponseWriter, _ *http.Request) {
-				writeJSON(writer, http.StatusOK, payment.SaleResponse{Payments: []payment.SalePayment{claim}})
-			}, routeRequests("/receipt", serveNothing, f.serveHonestly))
 			wallet = f.reopenWallet(t, wallet, serveNothing, func(writer http.ResponseWriter, request *http.Request) {
-				if request.Method == http.MethodGet {
-					assert.Regexp(t, "^/v1/(sales/|status)", request.URL.Path)
-				}
+				require.Equal(t, http.MethodPost, request.Method, request.URL.Path)
 				f.serveHonestly(writer, request)
-			}, lyingGateway)
+			})
 			start := time.Now()
 			requirePaid(t, wallet, newRangedRequest(350, 10+round), false)
 			require.Less(t, time.Since(start), time.Second)

@@ -44,12 +44,12 @@ func (p *purchase) startSearch(m *Machine, isStrict bool) {
 	m.actions.Tasks = append(m.actions.Tasks, Task{ID: m.lastTaskID, Kind: TaskSearchAmount, Timeout: QueryTimeout, Request: p.Request, IsStrict: isStrict})
 }
 
-// needsOtherFileSearch reports whether the purchase asks for another file's payment of the request with another expiry or amount.
-// For a fixed amount, that search needs no answer. For a chosen one it is strict, and follows a first one without a payment if the account shows another file.
+// needsOtherFileSearch reports whether the account shows another file, which can have paid the request with another expiry or amount.
+// For a fixed amount, that search needs no answer. For a chosen one it is strict, and follows a first search that has found no payment.
 func (p *purchase) needsOtherFileSearch(m *Machine) bool {
 	hasOtherFile := m.counters.SkippedAtMillis > 0 || m.account.latestRead.NextSequence > m.counters.SpentCount+uint64(len(m.unresolved))
 	needsStrictSearch := isSearchable(p.Request) && p.search.isAnswered && !p.search.isStrict && !p.search.isPaid && !p.search.hasOtherExpiry
-	return (p.isOnline && !p.search.isStarted || hasOtherFile && needsStrictSearch) && !p.IsConfirmedUnpaid && isListed(p.Request)
+	return hasOtherFile && (p.isOnline && !p.search.isStarted || needsStrictSearch) && !p.IsConfirmedUnpaid && isListed(p.Request)
 }
 
 func (e AmountSearchEnded) applyTo(m *Machine) {

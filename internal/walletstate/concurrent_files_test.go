@@ -108,9 +108,7 @@ func (m *model) runKeyReplacement() {
 	device, request := m.devices[0], m.newRequest(2, m.random.IntN(2) == 0)
 	request.LastEpoch = min(request.LastEpoch, m.getEpoch()+100)
 	m.startPurchase(device, StartPurchase{Request: request})
-	for len(device.machine.ListPending()) == 0 {
-		m.runTask(device)
-	}
+	m.runTask(device)
 	earlier := device.machine.ListPending()[0].Signed.Payment
 	m.mayCancel[earlier], m.key = true, payment.NewKey([32]byte{3}).WithAccount(payerKey.GetAddress())
 	m.now = m.now.Add(time.Second)

@@ -21,13 +21,6 @@ func (m *model) sendRequest(device *modelDevice, request payment.Request) Reply 
 	return device.lastReply
 }
 
-// endSearch runs the only task of device if it is a search, which precedes a ranged payment with a reference.
-func (m *model) endSearch(device *modelDevice) {
-	if len(device.tasks) == 1 && device.tasks[0].Kind == TaskSearchAmount {
-		m.runTask(device)
-	}
-}
-
 // runWrongClocks gives a second file a paid request, each time with another error of its clock.
 func (m *model) runWrongClocks() {
 	first, second, request := m.devices[0], m.devices[1], m.newRequest(2, false)
@@ -65,7 +58,6 @@ func (m *model) runRestore() {
 	m.openFile(device, false)
 	hasKeptSpends := len(m.spends) > 0 // The file cannot tell them from those of another file (KB1833).
 	m.startPurchase(device, StartPurchase{Request: newRequest(), IsConfirmedUnpaid: hasKeptSpends})
-	m.endSearch(device)
 	if task := device.tasks[0]; task.Kind == TaskSubmit { // A ranged purchase reads no account.
 		m.applyEvent(device, GapClaimed{task.ID})
 	}
@@ -107,7 +99,6 @@ func (m *model) runRestoreWithWideGap() {
 	request := m.newRequest(2, true)
 	request.LastEpoch = m.getEpoch() + 100
 	m.startPurchase(device, StartPurchase{Request: request})
-	m.endSearch(device)
 	submission := device.tasks[0]
 	m.applyEvent(device, GapClaimed{submission.ID})
 	for len(device.tasks) > 1 { // The gateway holds the submission, and ends the other tasks in order.

@@ -31,7 +31,7 @@ The two about the lower bound hold too: it falls once, to the number of a certif
 | Ranged or without a reference, with an archive, right after the backup | 2 of 2 | 2 of 2, because the root precedes the payment |
 | The same, a minute after the backup | 2 of 2 | 0 of 2 |
 
-So it closes the last row, for a header and a certificate with each purchase, which failed `TestFaultyGatewaysDelayNoRangedPurchaseOfASecondPhone` and `TestConcurrentPurchasesAfterAnAbandonedSaleShareTheirProof`.
+So it closes the last row, for a header and a certificate with each purchase, which failed the test of [KB240](kb240-archive-delays-purchases.md) and `TestConcurrentPurchasesAfterAnAbandonedSaleShareTheirProof`.
 It kept the root in memory. A complete version needs a new field in the storage of both SDKs, one shared query for concurrent purchases, and a root for the payments from `Sign`. That is left to try.
 
 **Tests.** `TestFileAsksAfterARestoreHasLostItsSpends` and `TestPendingPaymentIsNotPaidAgainAfterARestore` (in the traces). `TestFileAsksAfterAnotherHasRespentAllItsLostCoins` and `TestHeldPaymentIsNotPaidAgainAfterARestore` are expected to fail.

@@ -10,4 +10,4 @@
 
 **Tests.** `TestOneFalseClaimOfAPaymentDelaysAPurchaseByUnderASecond`.
 
-**Successors.** `TestFaultyGatewaysDelayNoRangedPurchaseOfASecondPhone` replaces `TestOneFalseClaimOfAPaymentDelaysAPurchaseByUnderASecond`. The search for another file's payments is [deleted](../wallet-state-machine.md#replaced-tests).
+**Successors.** `TestRangedPurchaseOfASecondPhoneMakesNoQuery` replaces `TestOneFalseClaimOfAPaymentDelaysAPurchaseByUnderASecond`. The search for another file's payments is [deleted](../wallet-state-machine.md#replaced-tests).

@@ -12,4 +12,4 @@
 
 **Tests.** `TestPendingPaymentHidesNoPaymentOfAnotherFile`, `TestVerifiedOutcomeOfAnEarlierPaymentEndsTheSaleQueries`.
 
-**Successors.** `TestFaultyGatewaysDelayNoRangedPurchaseOfASecondPhone` replaces `TestVerifiedOutcomeOfAnEarlierPaymentEndsTheSaleQueries`. The search for another file's payments is [deleted](../wallet-state-machine.md#replaced-tests).
+**Successors.** `TestRangedPurchaseOfASecondPhoneMakesNoQuery` replaces `TestVerifiedOutcomeOfAnEarlierPaymentEndsTheSaleQueries`. The search for another file's payments is [deleted](../wallet-state-machine.md#replaced-tests).

@@ -1,6 +1,6 @@
 # KB240: a faulty archive delays a wallet that asks for another file's payments
 
-**Fixed.** A [search](kb9-second-wallet-file.md#renewed-requests) ends 0.5 s after the first empty list. Test: `TestFaultyGatewaysDelayNoRangedPurchaseOfASecondPhone`.
+**Fixed.** A wallet searches no archive. Test: `TestRangedPurchaseOfASecondPhoneMakesNoQuery`.
 
 The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).
 
@@ -23,4 +23,4 @@ Excluding an archive that sends no receipt was not built: it would also exclude 
 
 **Test.** Expected to fail: `TestLyingArchiveDelaysNoSendByTwoSeconds`.
 
-**Successors.** `TestFaultyGatewaysDelayNoRangedPurchaseOfASecondPhone` replaces `TestLyingArchiveDelaysNoSendByTwoSeconds`. The search for another file's payments is [deleted](../wallet-state-machine.md#replaced-tests).
+**Successors.** `TestRangedPurchaseOfASecondPhoneMakesNoQuery` replaces `TestLyingArchiveDelaysNoSendByTwoSeconds`. The search for another file's payments is [deleted](../wallet-state-machine.md#replaced-tests).

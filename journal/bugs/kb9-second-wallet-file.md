@@ -1,6 +1,6 @@
 # KB9: a second wallet file pays a request again
 
-**Closed for requests with a last epoch,** which the ledger settles once for each payer. For the others, a confirmation replaces the search. Tests: `TestRangedRequestIsPaidOnceByAnyFile`, `TestExactRequestNeedsAConfirmationAfterASkippedCoin`. Expected failures: `TestForgottenSaleHidesNoExactPaymentOfAnotherFile`, `TestForgottenSaleHidesNoShortSaleOfAnotherFile`, `TestTwoAmountsThatAreChosenAtOnceArePaidOnce`, `TestUsedFilePaysNoSecondAmountAfterAnOmittedPayment`.
+**Closed for requests with a last epoch,** which the ledger settles once for each payer. For the others, a confirmation replaces the search. Tests: `TestRangedRequestIsPaidOnceByAnyFile`, `TestExactRequestNeedsAConfirmationAfterASkippedCoin`. Expected failures: `TestForgottenSaleHidesNoExactPaymentOfAnotherFile`, `TestForgottenSaleHidesNoShortSaleOfAnotherFile`, `TestTwoAmountsThatAreChosenAtOnceArePaidOnce`, `TestUsedFilePaysNoRequestWithAnotherExpiry`, `TestUsedFilePaysNoSecondAmountAfterAnOmittedPayment`.
 
 ## Renewed requests
 
@@ -16,12 +16,11 @@ A list now names the checkpoints that it covers, and the renewal fails unless th
 | The same if the two last epochs differ by at most W, with records retained W epochs longer | A renewal after W is paid twice, and W = 256 is 8.5 minutes. That already raises the set from 8.5 to 16.3 million records at peak load, of a limit of 16.8, and a day needs 27 GB. With today's records it is also unsound: P2 is refused at its last epoch, a later renewal P3 is paid, and P2 would then read as `duplicate` |
 | A gateway declines a payment that its index of sales has | As weak as the worst gateway: a client tries the next one after a decline, and a lying or restarted one forwards it |
 | Validators withhold votes from it | Safe, but it needs that index on the voting path for every payment, covers the same minutes, and leaves the payment without an outcome until its last epoch |
+| The wallet searches before each purchase | The design below. A file cannot know that a second one exists, so every purchase would wait for its slowest gateway |
 
-**Invariant: a file signs no request for which a gateway proves its account's payment with another expiry, unless the caller confirms it as unpaid.**
-Both SDKs search before each new payment with a reference and `last_epoch`. A first version searched only after a sign of another file: a skipped coin, or an account read that the file cannot explain. A used file reads no account before such a purchase, and so paid twice.
-Tests: `TestSecondFileAsksBeforeItPaysARequestWithAnotherExpiry`, `TestUsedFilePaysNoRequestWithAnotherExpiry`, `wallet.test.js` and `wallet_searches.test.js`.
-**Cost:** one round trip and three queries for each such purchase, 0.5 s if only one gateway gives a list, and up to 2 s if none answers. That search needs no answer, so offline purchases still work.
-The test of [KB240](kb240-archive-delays-purchases.md) forbade any query. It now allows this one, and keeps its limit of 1 s beside a silent gateway and a lying one.
+**Invariant: a file that sees signs of another one signs no request for which a gateway proves its account's payment with another expiry, unless the caller confirms it as unpaid.**
+The signs are a skipped coin, or an account read that the file cannot explain. A request with `min_amount` is always searched. Tests: `TestSecondFileAsksBeforeItPaysARequestWithAnotherExpiry`, `wallet.test.js`.
+**Cost:** one round trip for each such purchase, and 2 s without a connection. That search needs no answer, so offline purchases still work.
 
 ## Another tip on a second device
 
@@ -57,7 +56,7 @@ or for an omitted payment, where one list sufficed. The searches above are the f
 |---|---|
 | A zero reference | A second purchase of the same amount |
 | After 31 days | A new request, because an exact record of random references grows without a bound |
-| A renewal that the shop builds itself, if no gateway proves the payment before two give an empty list, or in time | A new sale. A shop that asks again with a new reference is paid twice under any rule |
+| A renewal that the shop builds itself, if the file does not search or no gateway proves the payment in time | A new sale. A search before every purchase was built, and failed as below. A shop that asks again with a new reference is paid twice under any rule |
 | Another chosen amount on a second device whose search precedes the first payment, or gets one empty list in a resubmission or without a sign of the first file, or whose honest gateways lag, cannot prove it, or list only other payments | A first payment. The amount is part of the request's ID, and a rule without it would let 0.01 settle a sale |
 | A coin of an own payment that is kept, or is confirmed as submitted | The shop submits it. No proof helps, because the other file can spend that coin after the signature. `KeepSigned` and the confirmation are the caller's statements |
 | A coin of an own payment whose outcome is forgotten | The shop has submitted it. A confirmation was built, and made the only file confirm every fare ([KB540](../wallet-state-machine.md#findings-of-the-second-check)). A listed archive forgets no outcome |
@@ -66,6 +65,19 @@ or for an omitted payment, where one list sufficed. The searches above are the f
 But `TestDailyFareOfTheOnlyFileNeedsNoConfirmation` and `TestFalseClaimOfForgottenRequiresNoLaterConfirmation` failed: the only file of a rider without an archive confirms every fare, and one gateway's claim causes that too.
 A rider who always confirms has no protection from a second file at all. No rule passes both pairs for equal amounts, because the wallet gets the same answers. It was not kept.
 A fix needs a digest of the account's spends in the ledger, which would show who has spent a coin after the outcome is forgotten.
+
+**Undone fix for a renewal.** Both SDKs searched before every new payment with a reference and `last_epoch`, and `TestUsedFilePaysNoRequestWithAnotherExpiry` passed.
+But `TestNewlyOpenedWalletOnlySubmits` and `TestRangedPurchaseOfASecondPhoneMakesNoQuery`, which guards the fix of KB240, forbid any query before such a purchase. A model reviewer measured on real processes, with 2 cores:
+
+| Case | Without the search | With it |
+|---|---|---|
+| `payment sign` without a connection ([KB2550](kb2550-offline-sign-waits-for-a-search.md)) | 20 ms | 2,024 ms, or a failure with a timeout of up to 2 s |
+| `payment send` beside one silent gateway of two | 68 ms | 565 ms |
+| 6,000 purchases at once in Go ([KB2551](kb2551-search-slows-concurrent-purchases.md)) | 2.6 s | 7.7 s |
+| 10,000 in Go, two runs | None fails | 8,902 and 1,387 fail |
+| 2,000 in TypeScript | None fails | 954 fail |
+
+No narrower search passes both sides: before its first query, the file of the renewal's test is like an only file. A search beside the submission comes too late, because the gateway then has the payment.
 
 **Signing a chosen amount without a connection** cannot do without the confirmation under today's rules. The file is the same whether or not another device has paid another amount, and the ledger applies its payment in both cases.
 

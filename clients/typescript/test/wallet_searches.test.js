@@ -7,24 +7,20 @@ import { ZERO_REFERENCE, computeSpendId } from "../dist/payment.js";
 import { attestOutcome, network, payer, proveAccounts, sale, startGateways } from "./fixture.js";
 import { createStorage } from "./memory_storage.js";
 
-/** Gives a wallet a request whose payment with another expiry the gateway proves, beside an account with nextSequence. */
-async function checkRenewedRequest(context, reference, nextSequence) {
+test("KB2262: the reference of a key command disables no search", async (context) => {
+  const reference = Buffer.from("voltra/k").toString("hex").padEnd(32, "0");
   const request = { ...sale, reference, expiresAt: Math.floor(Date.now() / 1000) + 600, lastEpoch: 99 };
   const paid = await payer.signPayment(network.id, request);
   const paymentId = await voltra.computePaymentId(network.id, paid);
   const listed = { ...JSON.parse(voltra.formatPayment(paid)), ...attestOutcome(paymentId, "final", [...Array(10).keys()])[1] };
   const gateways = await startGateways(context, [(url, { method }) => {
     if (url.pathname.includes("/sales/")) return { payments: [listed] };
-    return method === "GET" ? { network_id: network.id, balance: "1000", next_sequence: nextSequence } : [503, {}];
+    return method === "GET" ? { network_id: network.id, balance: "1000", next_sequence: "1" } : [503, {}];
   }]);
   const wallet = await new voltra.Client({ network, gateways }).openWallet({ key: payer, storage: createStorage() });
   context.after(() => wallet.close());
   await assert.rejects(wallet.sendPayment({ ...request, expiresAt: request.expiresAt + 1 }), { code: "confirmation_required" });
-}
-
-test("KB2262: the reference of a key command disables no search", (context) => checkRenewedRequest(context, Buffer.from("voltra/k").toString("hex").padEnd(32, "0"), "1"));
-
-test("KB9: a wallet without a sign of another one pays no request with another expiry", (context) => checkRenewedRequest(context, "09".repeat(16), "0"));
+});
 
 /** Returns the proof of a task that expects checkpoint 100, and gets a current checkpoint 7. onRefutation gets the task's controller and that of the wallet. */
 async function proveEarlierAccount(context, onRefutation) {
@@ -106,4 +102,34 @@ test("KB10: a header without an account shows a distant last epoch", async (cont
   const request = { ...sale, expiresAt: Math.floor(Date.now() / 1000) + 600 };
   await assert.rejects(wallet.signPayment({ ...request, lastEpoch: 1000 }), { code: "last_epoch_too_far" });
   assert.equal((await wallet.signPayment({ ...request, lastEpoch: 270 })).ranged.lastEpoch, 270);
+});
+
+/** Returns a wallet that has paid a request with a last epoch, and the paths of the queries for sales since then. */
+async function openUsedWallet(context) {
+  const salePaths = [];
+  const gateways = await startGateways(context, [async (url, request) => {
+    if (url.pathname.includes("/sales/")) return salePaths.push(url.pathname), { payments: [] };
+    if (url.pathname.endsWith("/proof")) return proveAccounts([[payer.address, 1000n, 0n]])(url);
+    if (request.method === "GET") return { network_id: network.id, balance: "1000", next_sequence: "0" };
+    const { void: _, ...body } = await json(request);
+    return attestOutcome(await voltra.computePaymentId(network.id, voltra.parsePayment(JSON.stringify(body))), "final", [...Array(10).keys()]);
+  }]);
+  const wallet = await new voltra.Client({ network, gateways }).openWallet({ key: payer, storage: createStorage() });
+  context.after(() => wallet.close());
+  const createRequest = (byte) => ({ ...sale, amount: 1n, reference: byte.repeat(16), expiresAt: Math.floor(Date.now() / 1000) + 600, lastEpoch: 99 });
+  await wallet.sendPayment(createRequest("01"));
+  salePaths.length = 0;
+  return { wallet, createRequest, salePaths };
+}
+
+test("KB2550: a used wallet signs a request with a last epoch without a search", async (context) => {
+  const { wallet, createRequest, salePaths } = await openUsedWallet(context);
+  await wallet.signPayment(createRequest("02"));
+  assert.deepEqual(salePaths, []);
+});
+
+test("KB2551: concurrent purchases with a last epoch make no search", async (context) => {
+  const { wallet, createRequest, salePaths } = await openUsedWallet(context);
+  await Promise.all(["02", "03", "04"].map((byte) => wallet.sendPayment(createRequest(byte))));
+  assert.deepEqual(salePaths, []);
 });

@@ -96,14 +96,14 @@ export class Purchase {
   }
 
   /**
-   * Reports whether the purchase asks for another wallet's payment of the request with another expiry or amount.
-   * For a fixed amount, that search needs no answer. For a chosen one it is strict, and follows a first one without a payment if the account shows another wallet.
+   * Reports whether the account shows another wallet, which can have paid the request with another expiry or amount.
+   * For a fixed amount, that search needs no answer. For a chosen one it is strict, and follows a first search that has found no payment.
    */
   #needsOtherWalletSearch(): boolean {
     const { m, start } = this;
     const hasOtherWallet = m.counters.skippedAtMillis > 0 || m.account.latestRead.nextSequence > m.counters.spentCount + m.unresolved.length;
     const needsStrictSearch = isSearchable(start.request) && this.#search === "unpaid" && !this.#isSearchStrict;
-    return ((this.#preparation.isOnline && !this.#search) || (hasOtherWallet && needsStrictSearch)) && !start.isConfirmedUnpaid && isSearchable({ ...start.request, minAmount: 1n });
+    return hasOtherWallet && ((this.#preparation.isOnline && !this.#search) || needsStrictSearch) && !start.isConfirmedUnpaid && isSearchable({ ...start.request, minAmount: 1n });
   }
 
   /** Cancels a pending payment that the ledger could apply beside another one of its request, or that has an earlier key. Its refusal restarts the call. */

@@ -104,7 +104,7 @@ export class Purchase {
         const { m, start } = this;
         const hasOtherWallet = m.counters.skippedAtMillis > 0 || m.account.latestRead.nextSequence > m.counters.spentCount + m.unresolved.length;
         const needsStrictSearch = isSearchable(start.request) && this.#search === "unpaid" && !this.#isSearchStrict;
-        return ((this.#preparation.isOnline && !this.#search) || (hasOtherWallet && needsStrictSearch)) && !start.isConfirmedUnpaid && isSearchable({ ...start.request, minAmount: 1n });
+        return hasOtherWallet && ((this.#preparation.isOnline && !this.#search) || needsStrictSearch) && !start.isConfirmedUnpaid && isSearchable({ ...start.request, minAmount: 1n });
     }
     #cancelPayment(sale) {
         this.m.storeFlag(sale, "isSuperseded", true);
