@@ -110,6 +110,22 @@ func (f *fakeNetwork) openWalletBeforeFault(t *testing.T, handlers ...http.Handl
 }
 
 func TestOneFaultyGatewayDeclinesNoRefundOfAnOldSale(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2382", "remove it from the list: gateway") {
+		return
+	}
+	for _, isSilent := range []bool{false, true} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			faulty := routeRequests("/v1/outcomes", newFakeNetworkOf(f.members).serveHonestly, f.serveHonestly)
+			if isSilent {
+				faulty = serveNothing
+			}
+			requireRefund(t, f.openWallet(t, getWalletPath(t), faulty, f.serveHonestly, f.serveHonestly), f.newRefund(350, "a", 100), false)
+		})
+	}
+}
+
+// KB2382. The client knows that the silent gateway has no archive.
+func TestFalseOutcomeOrSilentKnownValidatorDeclinesNoRefundOfAnOldSale(t *testing.T) {
 	for _, isSilent := range []bool{false, true} {
 		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 			faulty := routeRequests("/v1/outcomes", newFakeNetworkOf(f.members).serveHonestly, f.serveHonestly)
@@ -156,7 +172,11 @@ func TestSlowArchiveRefutesTheReceiptOfALostSale(t *testing.T) {
 
 // measureOldRefunds returns the duration of two refunds of a forgotten sale, the second without its receipt.
 func (f *fakeNetwork) measureOldRefunds(t *testing.T, thirdGateway http.HandlerFunc) time.Duration {
-	wallet, startTime := f.openWalletBeforeFault(t, f.serveHonestly, f.serveHonestly, thirdGateway), time.Now()
+	return f.measureRefundsOfWallet(t, f.openWallet(t, getWalletPath(t), f.serveHonestly, f.serveHonestly, thirdGateway))
+}
+
+func (f *fakeNetwork) measureRefundsOfWallet(t *testing.T, wallet *Wallet) time.Duration {
+	startTime := time.Now()
 	requireRefund(t, wallet, f.newRefund(350, "a", 100), false)
 	further := f.newRefund(350, "b", 100)
 	further.Receipt = nil
@@ -166,9 +186,21 @@ func (f *fakeNetwork) measureOldRefunds(t *testing.T, thirdGateway http.HandlerF
 
 // KB2381.
 func TestStoppedGatewayDelaysNoRefundOfAnOldSale(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2381", "remove it from the list: gateway") {
+		return
+	}
 	for _, stopped := range []http.HandlerFunc{nil, serveBadGateway} {
 		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 			require.Less(t, f.measureOldRefunds(t, stopped), time.Second)
+		})
+	}
+}
+
+// KB2381. The client knows that the stopped gateway has no archive.
+func TestStoppedKnownValidatorDelaysNoRefundOfAnOldSale(t *testing.T) {
+	for _, stopped := range []http.HandlerFunc{nil, serveBadGateway} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			require.Less(t, f.measureRefundsOfWallet(t, f.openWalletBeforeFault(t, f.serveHonestly, f.serveHonestly, stopped)), time.Second)
 		})
 	}
 }
@@ -182,11 +214,21 @@ func TestSlowArchiveBesideAStoppedGatewayRefutesALostSale(t *testing.T) {
 }
 
 func TestSilentGatewayDelaysNoRefundOfAnOldSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB2382", "the refunds have waited for the silent gateway") {
+	if knownbug.ExpectFailure(t, "KB2382", "remove it from the list: gateway") {
 		return
 	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		require.Less(t, f.measureOldRefunds(t, serveNothing), 2*time.Second, "the refunds have waited for the silent gateway")
+	})
+}
+
+// KB2382. The client knows that the silent gateway has no archive.
+func TestSilentKnownValidatorDelaysNoRefundOfAnOldSale(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2382", "the refunds have waited for the silent gateway") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		require.Less(t, f.measureRefundsOfWallet(t, f.openWalletBeforeFault(t, f.serveHonestly, f.serveHonestly, serveNothing)), 2*time.Second, "the refunds have waited for the silent gateway")
 	})
 }
 

@@ -18,7 +18,7 @@ A model tester restarted the listed archive during a refund, and an outage of 0.
 With the tester's script, both refunds were declined within 54 ms, and the earlier build paid both. Tests: `TestOldSaleIsNotRefundedWhileAPossibleArchiveProvesNothing` and `TestProvenCheckpointOfAReceiptAllowsARefundBesideAStoppedGateway`.
 
 **Cost.** If no archive proves an old sale, one gateway that is stopped, silent, lies or has a gap declines its refund, unless the process has had that answer from it before. The error names that gateway.
-So the tests of one faulty gateway, and that of [KB2381](kb2381-stopped-gateway-delays-refunds.md), now begin with an earlier refund: without it, they had the same answers as the tester's case, and required the opposite result.
+That opens [KB2381](kb2381-stopped-gateway-delays-refunds.md) again, and widens [KB2382](kb2382-silent-gateway-and-old-payments.md): their tests get the same answers as the tester's case, and require the opposite result.
 
 ## What remains
 
@@ -27,5 +27,5 @@ So the tests of one faulty gateway, and that of [KB2381](kb2381-stopped-gateway-
 | No listed gateway is an archive, and the validators have forgotten the sale and its checkpoint | A sale that has survived gets the same answers, and its refund by a receipt is the documented use of a released program. A fix needs a proof that the old checkpoint is an ancestor: the accumulator of [KB821](kb821-keys-of-former-validators.md) |
 | `Resume` or another purchase submits a refund with an unknown outcome, within the minute until its expiry | The gateways can hold that payment already, so it can apply whatever the wallet does |
 
-**Tests.** `TestFurtherRefundOfALostSaleIsNotPaid`, `TestReceiptOfALostSalePaysNoRefund`, `TestUnknownRefundOfALostSaleIsNotSignedAgain` and `TestOneFaultyGatewayDeclinesNoRefundOfAnOldSale`. The fake gateway of the other refund tests now claims to have forgotten their sale.
+**Tests.** `TestFurtherRefundOfALostSaleIsNotPaid`, `TestReceiptOfALostSalePaysNoRefund`, `TestUnknownRefundOfALostSaleIsNotSignedAgain` and `TestFalseOutcomeOrSilentKnownValidatorDeclinesNoRefundOfAnOldSale`. The fake gateway of the other refund tests now claims to have forgotten their sale.
 `TestLostSaleBeyondTheRetentionIsNotRefunded` is expected to fail.

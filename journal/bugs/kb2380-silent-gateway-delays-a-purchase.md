@@ -8,4 +8,4 @@
 But beside an archive with answers of 1 s, a purchase then paid a request twice, as in [KB1833](kb1833-another-file-after-a-restore.md), and a wallet that closed before the answer did not notice the restore (KB2022).
 A silent gateway and a slow archive give the same answers until then, so both SDKs wait for 1.5 s again.
 
-**Tests.** `TestSilentGatewayDelaysNoPurchaseAfterAForgottenPayment` is expected to fail. `TestPurchaseWaitsForTheRefusalFromASlowArchive`, `TestRepeatWaitsForTheRefusalFromASlowArchive`, `TestPurchaseOnASlowLinkWaitsForTheRefusalFromAnArchive` and `wallet_searches.test.js` guard the wait.
+**Tests.** `TestSilentGatewayDelaysNoPurchaseAfterAForgottenPayment` and the test of this bug in `wallet_searches.test.js` are expected to fail. `TestPurchaseWaitsForTheRefusalFromASlowArchive`, `TestRepeatWaitsForTheRefusalFromASlowArchive`, `TestPurchaseOnASlowLinkWaitsForTheRefusalFromAnArchive` and `wallet_searches.test.js` guard the wait.

@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import * as voltra from "../dist/index.js";
 import { ZERO_REFERENCE, computeSpendId } from "../dist/payment.js";
 import { attestOutcome, network, payer, proveAccounts, sale, startGateways } from "./fixture.js";
+import { expectFailure } from "./known_bug.js";
 import { createStorage } from "./memory_storage.js";
 
 test("KB2262: the reference of a key command disables no search", async (context) => {
@@ -66,6 +67,41 @@ test("KB2022, KB1833: a wallet notices that another has spent the coins that a r
   status = "refused";
   for (const byte of ["03", "01"]) await assert.rejects(sendFromNewWallet(byte), { code: "confirmation_required" });
 });
+
+test("KB2380: a purchase does not wait for an archive, and a repeat does", (context) => expectFailure(context, "KB2380", /the purchase has waited for the archive/, async () => {
+  let [nextSequence, isForgotten, releaseArchive] = [0, false];
+  const archiveRelease = new Promise((resolve) => (releaseArchive = resolve));
+  const createHandler = (isArchive) => async (url, request) => {
+    if (url.pathname.endsWith("/proof")) return proveAccounts([[payer.address, 1000n, BigInt(nextSequence)]])(url);
+    if (request.method === "GET") return { network_id: network.id, balance: "1000", next_sequence: `${nextSequence}` };
+    const body = await json(request);
+    const signed = voltra.parsePayment(JSON.stringify({ signature: "00".repeat(64), ...(body.payment ?? body) }));
+    const id = url.searchParams.get("subject") === "void" ? await computeSpendId(network.id, { ...signed, payee: signed.payer, amount: 0n, reference: ZERO_REFERENCE }) : await voltra.computePaymentId(network.id, signed);
+    nextSequence = Math.max(nextSequence, Number(signed.sequence) + 1);
+    const isLost = isForgotten && Number(signed.sequence) === 0;
+    if (isLost && !isArchive) return [202, { payment_id: id, status: "pending", forgotten: true }];
+    if (isLost) await archiveRelease;
+    return attestOutcome(id, isLost ? "refused" : "final", [...Array(10).keys()]);
+  };
+  const [client, storage] = [new voltra.Client({ network, gateways: await startGateways(context, [false, false, true].map(createHandler)) }), createStorage()];
+  let wallet = await client.openWallet({ key: payer, storage });
+  context.after(() => (releaseArchive(), wallet.close()));
+  const sendPayment = (byte) => wallet.sendPayment({ ...sale, reference: byte.repeat(16) }, { timeoutMillis: 60_000 });
+  await sendPayment("01");
+  await wallet.close();
+  [wallet, isForgotten] = [await client.openWallet({ key: payer, storage }), true];
+  // The test ends the refutation, so that no assertion depends on its timeout.
+  const { requests } = wallet.host;
+  const runPaymentTask = requests.runPaymentTask.bind(requests);
+  requests.runPaymentTask = async (task, ...parameters) => {
+    const result = await runPaymentTask(task, ...parameters);
+    return task.kind === "observe" && Number(task.signed.sequence) === 0 ? archiveRelease.then(() => ({ ...result, ended: { ...result.ended, status: "refused" } })) : result;
+  };
+  assert.ok(await Promise.race([sendPayment("02"), sleep(5000, false)]), "the purchase has waited for the archive");
+  const repeat = sendPayment("01");
+  setTimeout(releaseArchive, 50);
+  await assert.rejects(repeat, { code: "confirmation_required" });
+}));
 
 test("KB1833: a purchase and a repeat wait for the refusal from a slow archive", async (context) => {
   let [nextSequence, isForgotten] = [0, false];
