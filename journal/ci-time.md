@@ -15,3 +15,6 @@ After the packages were split, two mutations survived. One test had replaced a k
 
 **What failed.** `t.Parallel` in the slow serial tests of `replica` was dropped, because they took only 29 s of its 242 s on a busy machine.
 `TestOneClientHoldsBoundedMemory` fails under the race detector, which multiplies the memory that it measures, so it runs only without it.
+
+**A full disk.** One run had no result after 90 minutes, because a build cache of 62 GB had filled the disk. The Go tests failed after 16 minutes, and which check then waited is unknown.
+On a full temporary directory, the browser tests each waited for their timeouts, and then ended. Every check that lacked a timeout now has one, and a failed stage ends the run.
