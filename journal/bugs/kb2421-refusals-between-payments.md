@@ -10,5 +10,7 @@ A void that the gateway already had also waited for its forward interval after i
 **Failed attempt.** The second change alone left the first run at 38 refusals in its timeout, because those voids do not exist before their gap closes. It stays for the voids that do.
 
 **What remains.** The rate itself. A gateway cannot tell that a payment behind a gap is unfunded, because a credit can arrive first. A wallet that cancelled it earlier would refuse payments that the ledger accepts.
+A second model tester paid 2,000 rows of which every fifth is unpayable. 71 and 312 valid rows expired after their minute, and none with `--expires-in 5m`; the next run paid those 71 once.
+237 to 361 of the 400 unpayable rows named `conflict` without a code. The likely cause is that a repeated `Send` sees only the refusal by the wallet's own void, and not the decline before it. Neither was fixed.
 
 **Tests.** `TestRowWaitsWhileEarlierRowsGetOutcomes`, `TestFailedRepeatOfARowLeavesItUnknown` and `TestVoidIsForwardedAsSoonAsItsGapCloses`. `TestPaymentsBetweenManyRefusalsAreFinalInTime` is expected to fail.
