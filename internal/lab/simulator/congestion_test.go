@@ -94,6 +94,35 @@ func TestSlowHostsAlwaysRecoverInThePromisedTime(t *testing.T) {
 	}
 }
 
+// Of the seeds 61 to 70, only 68 fails, so it runs first. Any change of the timing can change which seed fails. The first failure ends the test.
+func TestSlowHostsAlwaysRecoverBesideASilentFifth(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "KB23", latencyFailure) {
+		return
+	}
+	for _, seed := range []uint64{68, 61, 62, 63, 64, 65, 66, 67, 69, 70} {
+		requireRecovery(t, scenario.FaultySilent, seed, 4*time.Second)
+	}
+}
+
+// The samples are partial. Seed 61 fails and seed 62 passes, and each run takes two core-minutes. The first failure ends the test.
+func TestSlowHostsOfALargeNetworkRecoverInThePromisedTime(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "KB23", latencyFailure) {
+		return
+	}
+	const faultStart, faultDuration, window = 2 * time.Second, 8 * time.Second, 10 * time.Second
+	const start = faultStart + faultDuration + promisedRecoveryTime
+	for _, seed := range []uint64{61, 62} {
+		config := getSlowHostsConfig(seed, start+window)
+		config.ValidatorCount, config.Processor.CoreCount, config.ConvergenceTimeout = 130, 0.34, 5*time.Second
+		config.Faulty, config.Faults = scenario.FaultySilent, []Fault{{Kind: FaultPartition, Offset: faultStart, Duration: faultDuration, Targets: "30%"}}
+		result := runSafely(t, config)
+		require.NotEmpty(t, result.History.Payments, "the network did not start within ConvergenceTimeout")
+		requireLatencyFrom(t, result, start)
+	}
+}
+
 func requireLatencyWithStoppedValidators(t *testing.T, stoppedCount int) {
 	t.Helper()
 	for seed := uint64(2); seed <= 5; seed++ {

@@ -79,16 +79,25 @@ func TestOverloadOfSubmissionsKeepsTheGoodputOfTheProcessors(t *testing.T) {
 	requireGoodputInOverload(t, getSharedCoreConfig(), 1150)
 }
 
+func requireSlowHostsGoodput(t *testing.T, seed uint64) {
+	t.Helper()
+	config := getSlowHostsConfig(seed, 20*time.Second)
+	config.Faulty, config.WalletCount = scenario.FaultySilent, 200_000
+	requireGoodputInOverload(t, config, 1800)
+}
+
+// KB23.
 func TestOverloadOfCheckoutsKeepsTheGoodputOfSlowHosts(t *testing.T) {
+	t.Parallel()
+	requireSlowHostsGoodput(t, 2)
+}
+
+func TestOverloadOfCheckoutsAlwaysKeepsTheGoodputOfSlowHosts(t *testing.T) {
 	t.Parallel()
 	if knownbug.ExpectFailure(t, "KB23", overloadFailure) {
 		return
 	}
-	config := getSlowHostsConfig(2, 20*time.Second)
-	config.Faulty, config.WalletCount = scenario.FaultySilent, 200_000
-	for _, config.Seed = range []uint64{3, 2} {
-		requireGoodputInOverload(t, config, 1800)
-	}
+	requireSlowHostsGoodput(t, 3)
 }
 
 // The cores have a quarter of the usual speed, so the load stands for 60,000 payments/s. Only the event loop lacks a further core.
