@@ -75,4 +75,4 @@ One such entry can move the role. The majority has had no stall, so the timeouts
 | An outage counts as a stall | 2 of 12 other seeds fail, which is no measurable gain |
 
 **Tests.** `TestBusyRangedPayerRecoversFromAPauseOfTheQuorum`, `TestBusyRangedPayerRecoversFromAnEvenPartition`, and those of `gateway/sequencer_backlog_test.go` and `gateway/missing_quorum_test.go`.
-Expected failure: `TestBusyRangedPayerRecoversFromThePartitionOfAMinority`. With the fix, seed 2 of the expected failure `TestOverloadOfCheckoutsKeepsTheGoodputOfSlowHosts` reached 91% in one version, and seed 3 only 69%, so that test now has both.
+Expected failure: `TestBusyRangedPayerRecoversFromThePartitionOfAMinority`. With the fix, seed 2 of the expected failure `TestOverloadOfCheckoutsKeepsTheGoodputOfSlowHosts` reached 91% in one version, and seed 3 only 69%, so seed 3 is now the [expected failure](kb23-congested-large-network.md#beside-a-silent-fifth), and seed 2 a passing test.

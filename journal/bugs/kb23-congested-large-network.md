@@ -167,7 +167,7 @@ In the tester's setup the kernel's groups give the slow hosts less of their core
 
 **Cost.** While decisions take over 600 ms, a payment can wait up to 250 ms for its batch.
 
-**Tests.** `TestSlowHostsRecoverFromAPartition` now allows all seeds 10 s. Expected failures: `TestSlowHostsAlwaysRecoverInThePromisedTime` with liars, and `TestOverloadOfCheckoutsKeepsTheGoodputOfSlowHosts`.
+**Tests.** `TestSlowHostsRecoverFromAPartition` now allows all seeds 10 s. Expected failures: `TestSlowHostsAlwaysRecoverInThePromisedTime` with liars, and `TestOverloadOfCheckoutsAlwaysKeepsTheGoodputOfSlowHosts`.
 
 ## Liars after a cut
 
@@ -234,7 +234,7 @@ Each scenario of the table has passed in the [later runs](../../docs/reference/p
 
 ## The requests of terminals
 
-The [benchmarks](../../docs/reference/benchmarks.md#recovery-from-a-congestion) have the figures of the final code. These are single simulated runs at d43539fc, with the late payments after a cut with `mixed` liars.
+The [benchmarks](../../docs/reference/benchmarks.md#recovery-from-a-congestion) have the simulated figures of a4b33395, and those of real processes at 3d98feae. These are single simulated runs at d43539fc, with the late payments after a cut with `mixed` liars.
 
 | Variant | Seed 3 | 31 | 32 | 35 | 38 |
 |---|---|---|---|---|---|
@@ -248,10 +248,25 @@ The [benchmarks](../../docs/reference/benchmarks.md#recovery-from-a-congestion) 
 No attempt was kept. The misses remain, a lost forward would cost a timeout, and a liar can pack a payment twice without any repetition.
 
 **Cause.** Requests are about half of the demand for the processors in seeds 3 and 38. On a slow host they compete with the rounds and with the execution of a checkpoint, which waited for up to 4 s.
-The last row removes that competition. It also raises the goodput of seed 2 in `TestOverloadOfCheckoutsKeepsTheGoodputOfSlowHosts` from 1,050 to 3,164 a second, where 1,620 pass. It was not run with 130 validators.
+The last row removes that competition. It also raises the goodput of seed 2 in `TestOverloadOfCheckoutsKeepsTheGoodputOfSlowHosts` from 1,050 to 3,164 a second, where 1,620 pass.
 
 **That row is no fix.** It changes the model, in which no request waits for that thread. A real validator [gives requests the lowest priority](../connection-turns.md#design), except while it rejects a backlog,
 which it must do within a second. So the requests that reach a slow host must fall, and the [bounds at the terminals](kb24-collapse-under-overload.md#a-token-bucket-at-the-terminals) failed.
+
+### Beside a silent fifth
+
+Two cuts of the benchmarks miss the promise without liars. These are single simulated runs at 2d5019fe, with the late payments and the p99 from 10 to 20 s after the cut.
+
+| Variant | 20 validators, seed 68 | 130 validators, seed 61 |
+|---|---|---|
+| Unchanged | 3.6%; 3.8 s | 27.7%; 3.5 s |
+| No cut | 0.0%; 1.6 s | Not run |
+| Diagnosis: the API's thread has 1/32 of the usual weight | **0.1%; 0.6 s** | **0.4%; 1.8 s** |
+
+So the same diagnosis removes both misses. That is one seed for each, and other changes of the timing also move a seed across the limit: seed 68 had 1.0% before a4b33395. No further fix was built for them.
+
+**Tests.** Expected failures: `TestSlowHostsAlwaysRecoverBesideASilentFifth`, `TestSlowHostsOfALargeNetworkRecoverInThePromisedTime`, and `TestOverloadOfCheckoutsAlwaysKeepsTheGoodputOfSlowHosts` with seed 3.
+Seed 2 of that overload passes since a4b33395, in `TestOverloadOfCheckoutsKeepsTheGoodputOfSlowHosts`. The run of `--reduced`, in which half of the payments had no outcome, has no test.
 
 ## Cost without a fault
 
