@@ -38,6 +38,7 @@ func (e *Engine) FreezeEpoch() {
 	closing := e.epochs[0]
 	if !e.voter.IsFrozen(closing.number) {
 		e.voter.Freeze()
+		closing.isFrozenEarly = e.rounds.stall.areLanesDown
 	}
 	e.LogVotes()
 	e.config.Actions.AppendRecord(closing.number, wire.RecordFreeze, nil)

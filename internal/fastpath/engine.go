@@ -129,6 +129,8 @@ type Env struct {
 	OnStatus func(now time.Time, from protocol.ValidatorIndex, header snow.StatusHeader)
 	// OnBatch receives each batch whose rounds start.
 	OnBatch func(*lane.Batch)
+	// OnExcludedBatch receives each verified batch that an early freeze keeps out of the rounds. The others can still decide it.
+	OnExcludedBatch func(*lane.Batch)
 	// DriveCheckpoint runs in each round, between its stages 1 and 2. If isReportDue, it can call FreezeEpoch.
 	DriveCheckpoint func(now time.Time, isReportDue bool)
 }

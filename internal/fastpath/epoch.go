@@ -32,6 +32,8 @@ type Epoch struct {
 	ownPayments map[protocol.Hash][]lane.Payment
 	// isBatching is true once this validator's batches have moved to this epoch.
 	isBatching bool
+	// isFrozenEarly means that stallState.areLanesDown was set at the freeze. If that guess was wrong, the others go on with the rounds.
+	isFrozenEarly bool
 }
 
 type liveLane struct {

@@ -34,6 +34,7 @@ type fixture struct {
 	hasQueueDelay, isFollowing bool
 	hasSaturatedMembers        bool
 	proposal                   *checkpoint.Proposal
+	excludedBatches            []*lane.Batch
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -78,6 +79,7 @@ func newFixture(t *testing.T) *fixture {
 		OmitsStatuses:       func(_, _ time.Time) bool { return false },
 		OnStatus:            func(time.Time, protocol.ValidatorIndex, snow.StatusHeader) {},
 		OnBatch:             func(*lane.Batch) {},
+		OnExcludedBatch:     func(batch *lane.Batch) { f.excludedBatches = append(f.excludedBatches, batch) },
 		DriveCheckpoint:     func(time.Time, bool) {},
 	})
 	return f

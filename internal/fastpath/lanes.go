@@ -63,10 +63,11 @@ func (l *liveLane) acceptsHeight(height int) bool {
 }
 
 // retainBatch keeps a batch for the checkpoint, in case the freeze precedes its verification.
-func (l *liveLane) retainBatch(sealed *lane.Sealed) {
-	if sealed.Height >= len(l.chain.GetBatches()) && l.acceptsHeight(sealed.Height) && l.received[sealed.Height] == nil {
+func (l *liveLane) retainBatch(sealed *lane.Sealed) (isNew bool) {
+	if isNew = sealed.Height >= len(l.chain.GetBatches()) && l.acceptsHeight(sealed.Height) && l.received[sealed.Height] == nil; isNew {
 		l.received[sealed.Height] = sealed
 	}
+	return isNew
 }
 
 // DeliverBatch verifies a batch that AuthorizeBatch has accepted, and then adds it to its chain.
@@ -118,7 +119,10 @@ func (e *Engine) verifyBatch(source protocol.ValidatorIndex, sealed *lane.Sealed
 		return
 	}
 	live := &epoch.lanes[sealed.Lane]
-	if live.retainBatch(sealed); e.voter.IsFrozen(epoch.number) {
+	if isNew := live.retainBatch(sealed); e.voter.IsFrozen(epoch.number) {
+		if isNew && epoch.isFrozenEarly {
+			e.verifyExcludedBatch(epoch, sealed)
+		}
 		return
 	}
 	key := e.computeCheckKey(sealed)
@@ -128,8 +132,7 @@ func (e *Engine) verifyBatch(source protocol.ValidatorIndex, sealed *lane.Sealed
 		return
 	}
 	check := &batchCheck{
-		key: key, rules: epoch.rules, sealed: sealed, isSuspect: e.env.IsFaulty(source), queuedAt: e.env.GetTime(),
-		signed: protocol.SignedDigest{Signer: epoch.batchers[sealed.Lane], Digest: sealed.Hash, Signature: sealed.Signature},
+		key: key, rules: epoch.rules, sealed: sealed, signed: epoch.getSignedDigest(sealed), isSuspect: e.env.IsFaulty(source), queuedAt: e.env.GetTime(),
 		handleVerdict: func(verdict batchVerdict) {
 			live.verifying = slices.DeleteFunc(live.verifying, hasKey)
 			if verdict.batch != nil {
@@ -152,10 +155,34 @@ func (e *Engine) verifyBatch(source protocol.ValidatorIndex, sealed *lane.Sealed
 	e.lanes.queue.startJob(&e.config)
 }
 
+// verifyExcludedBatch passes a valid batch of a frozen epoch to OnExcludedBatch. Without the verification, a faulty batcher could
+// date payments that nobody has signed yet. An invalid batch marks no source, so each is verified singly.
+func (e *Engine) verifyExcludedBatch(epoch *Epoch, sealed *lane.Sealed) {
+	e.lanes.queue.addCheck(&batchCheck{
+		key: e.computeCheckKey(sealed), rules: epoch.rules, sealed: sealed, signed: epoch.getSignedDigest(sealed), isSuspect: true,
+		handleVerdict: func(verdict batchVerdict) {
+			if verdict.batch != nil {
+				e.AddVerifiedBatch(verdict.batch)
+			}
+		},
+	})
+	e.lanes.queue.startJob(&e.config)
+}
+
+func (e *Epoch) getSignedDigest(sealed *lane.Sealed) protocol.SignedDigest {
+	return protocol.SignedDigest{Signer: e.batchers[sealed.Lane], Digest: sealed.Hash, Signature: sealed.Signature}
+}
+
 // AddVerifiedBatch adds a verified batch to its chain, and starts the rounds on every batch that this links.
 func (e *Engine) AddVerifiedBatch(batch *lane.Batch) {
 	epoch := e.FindEpoch(batch.Epoch)
-	if epoch == nil || e.voter.IsFrozen(epoch.number) {
+	if epoch == nil {
+		return
+	}
+	if e.voter.IsFrozen(epoch.number) {
+		if epoch.isFrozenEarly {
+			e.env.OnExcludedBatch(batch)
+		}
 		return
 	}
 	live := &epoch.lanes[batch.Lane]

@@ -50,7 +50,7 @@ func (v batchVerdict) CountPayments() int {
 	return len(v.batch.Payments)
 }
 
-// checkQueue passes batches from the event loop to the jobs. Its length is at most that of all liveLane.verifying.
+// checkQueue passes batches from the event loop to the jobs. Its length is at most that of all liveLane.verifying and liveLane.received.
 type checkQueue struct {
 	mutex  sync.Mutex
 	checks []*batchCheck

@@ -52,6 +52,7 @@ func (r *Replica) newFastPath(now time.Time, activity *payerchain.Activity) *fas
 			r.output.Batches = append(r.output.Batches, batch)
 			r.certifier.AddBatch(batch)
 		},
+		OnExcludedBatch: r.recordExcluded,
 		DriveCheckpoint: r.driveCheckpoint,
 	})
 }

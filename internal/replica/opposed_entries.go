@@ -19,6 +19,13 @@ func (r *Replica) recordOpposed(batch *lane.Batch, indexes []int) {
 	}
 }
 
+// recordExcluded treats the entries of a batch that an early freeze keeps out of the rounds as opposed.
+func (r *Replica) recordExcluded(batch *lane.Batch) {
+	for index := range batch.Payments {
+		r.recordDelayed(&batch.Payments[index], batch.Epoch)
+	}
+}
+
 func (r *Replica) handleDecided(epoch uint64, decided *lane.Payment) {
 	if len(r.opposedAccounts) > 0 {
 		if opposedEpoch, isDelayed := r.opposedAccounts[decided.Payer]; isDelayed {

@@ -12,6 +12,7 @@ import (
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -116,4 +117,31 @@ func TestDividedVotesAtAnExpiryDelayNoLaterPayment(t *testing.T) {
 	n.submitPayment(0, next)
 	n.runFor(time.Second)
 	require.NotEmpty(t, times, "the next payment is not final after 1 s")
+}
+
+// KB2532. No forward of one gateway arrives, so it takes the idle lanes for stopped, and freezes the closing epoch before the others.
+func TestPaymentOfAnEpochThatOneValidatorHasFrozenIsDatedBeforeItsCheckpoint(t *testing.T) {
+	n := startTestNetwork(t, 5, 3)
+	const frozenIndex = 4
+	frozen, delayedTimes := n.replicas[frozenIndex], map[payment.ID]time.Time{}
+	n.onDelayed = func(index int, ids []payment.ID) {
+		for _, id := range ids {
+			require.Equal(t, frozenIndex, index)
+			delayedTimes[id] = n.now
+		}
+	}
+	n.isLost = isKind(wire.KindForward)
+	n.submitPayment(frozenIndex, n.createPayment(1, 1))
+	n.waitUntil("a freeze at one validator", func() bool {
+		number := frozen.header.Number + 1
+		return frozen.voter.IsFrozen(number) && n.replicas[0].header.Number+1 == number && !n.replicas[0].voter.IsFrozen(number)
+	})
+	spend, forged, arrivalTime := n.createPayment(2, 1), n.createPayment(3, 1), n.now
+	forged.Signature[40] ^= 1
+	n.deliverBatch(frozenIndex, n.sealBatch(frozen, frozen.header.Number+1, 1, *forged))
+	n.deliverToAll(frozen.header.Number+1, 0, *spend)
+	n.waitUntilFinal(0, spend)
+	require.Empty(t, listConfidences(frozen, spend), "entries in the frozen epoch")
+	require.Equal(t, []payment.ID{spend.ID}, slices.Collect(maps.Keys(delayedTimes)))
+	require.WithinRange(t, delayedTimes[spend.ID], arrivalTime, n.now)
 }
