@@ -31,6 +31,7 @@ func (m *Monitor) trackMissedCheckpoints(now time.Time) {
 		state.currentAt = elapsed
 	} else if m.isCertified(applied+protocol.LiveEpochCount) || state.lag.End > state.currentAt {
 		state.lag = snow.Silence{Start: state.currentAt, End: elapsed}
+		m.config.Voter.RecordLag(elapsed)
 	}
 	if age := m.measurePeriodAge(elapsed, m.hearing.silence, m.hearing.loss.period, state.lag); age > 0 {
 		state.extended.Start, state.lastNumber = elapsed-age, max(applied, m.env.GetHighestNumber())+1

@@ -103,3 +103,33 @@ func TestCheckpointsThatAValidatorCannotFetchCountAsMissed(t *testing.T) {
 	n.runFor(6 * time.Second)
 	require.Zero(t, lagging.reads.MeasureSilenceAge())
 }
+
+// KB2405. Validator 1 has just fetched the checkpoints that it lagged behind, and lacks a batch of the closing epoch.
+// As a batcher, it gives the payment a second entry, before a refresh shows the locks of the others.
+func TestSecondEntryAfterALagDatesNoPaymentLater(t *testing.T) {
+	const laggingIndex = 1
+	for phase := range 6 {
+		n := startTestNetwork(t, 5, 3)
+		n.runFor(4 * time.Second)
+		n.isLost = func(next delivery) bool {
+			return next.to == laggingIndex && next.from != next.to && wire.Kind(next.payload[0]) != wire.KindStatus
+		}
+		n.submitPayment(0, n.createPayment(7, 350))
+		n.waitForCheckpoint(0, n.replicas[laggingIndex].header.Number+2)
+		spend := n.createPayment(uint64(1+phase), 350)
+		times, batch := n.recordFinalTimes(spend), n.sealBatch(n.replicas[0], n.replicas[0].header.Number+1, phase%2, *spend)
+		for _, index := range []int{0, 2, 3, 4} {
+			n.deliverBatch(index, batch)
+		}
+		n.waitUntilFinal(0, spend)
+		n.isLost = func(next delivery) bool {
+			return next.from == laggingIndex && wire.Kind(next.payload[0]) == wire.KindBatchRequest
+		}
+		n.waitForCheckpoint(laggingIndex, n.replicas[0].header.Number)
+		n.runFor(time.Duration(phase) * 50 * time.Millisecond)
+		n.submitPayment(laggingIndex, spend)
+		n.runFor(time.Second)
+		require.Contains(t, times, laggingIndex, "phase %d", phase)
+		require.LessOrEqual(t, times[laggingIndex].Sub(times[0]), 600*time.Millisecond, "phase %d: time after validator 0", phase)
+	}
+}

@@ -18,6 +18,7 @@ import (
 // Heavy loss lets some statuses through, and so is no silence. Each batch therefore also has a bound: the time of the latest status that has shown
 // progress of the others' votes on it. Until there is one, the bound follows the covered time at its arrival, before which nobody had decided it.
 // If this validator seals a batch while it lacks one that others have locked, the votes can be for second entries, so that bound does not rise.
+// The same holds after a lag behind the checkpoints, until the statuses have shown the locks of the epochs that it has just opened.
 
 const (
 	// maxCoverageLag is how far the covered time is behind in an idle network without faults.
@@ -45,6 +46,9 @@ func (v *Voter) RecordSilence(silence Silence) {
 	}
 }
 
+// RecordLag takes the latest time at which the others had left both live epochs of this validator, or it was still fetching their checkpoints.
+func (v *Voter) RecordLag(end time.Duration) { v.lagEnd = end }
+
 // RecordStatusTime takes a time by which the latest status of another member was sent.
 func (v *Voter) RecordStatusTime(sentBy time.Duration) { v.statusTime = sentBy }
 
@@ -70,7 +74,7 @@ func (v *Voter) ReleaseDecisions() { v.heldUntilTick = min(v.heldUntilTick, v.ti
 func (v *Voter) RecordOwnBatch(batch *lane.Batch) {
 	state := v.findEpoch(batch.Epoch).lanes[batch.Lane].batches[batch.Height]
 	state.canRepeatEntries = state.spansSilence
-	if state.followsMissedBatch = v.lacksLockedBatch(); state.followsMissedBatch {
+	if state.followsMissedBatch = v.coveredTime < v.lagEnd || v.lacksLockedBatch(); state.followsMissedBatch {
 		state.decisionBound = v.coveredTime + missedBatchLag
 	}
 }
