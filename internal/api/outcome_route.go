@@ -51,7 +51,7 @@ func (s *Server) observeOutcome(ctx context.Context, observed *lane.Payment, inp
 	if slot == nil {
 		return payment.Response{}, errTooManyWaiting
 	}
-	requestedAt := time.Now()
+	requestedAt, knownFinalTime := time.Now(), s.outcomes.findFinalTime(observed.ID)
 	wait, replies, isCancelled := s.limitAttestedWait(input.waitMillis, len(input.attestors)), make(chan gateway.Reply, 1), new(atomic.Bool)
 	defer isCancelled.Store(true)
 	requestID := s.observations.addObservation(observation{id: observed.ID, slot: slot, replies: replies})
@@ -70,7 +70,7 @@ func (s *Server) observeOutcome(ctx context.Context, observed *lane.Payment, inp
 			return s.addPaymentTime(newResponse(newFinalOutcome(observed.ID, epoch))), nil
 		}
 	}
-	return s.buildResponse(&reply, requestedAt), nil
+	return s.buildResponse(&reply, requestedAt, knownFinalTime), nil
 }
 
 func describeOutcomeRoute(document *huma.OpenAPI) {

@@ -221,6 +221,14 @@ func (t *outcomeTable) findAge(id payment.ID) (age time.Duration, isKnown bool) 
 	return time.Since(t.startedAt) - final.finalTime, final.finalTime != 0
 }
 
+// findFinalTime returns the time of findAge, or zero. A request keeps it, because the table can drop it during a wait for attestors.
+func (t *outcomeTable) findFinalTime(id payment.ID) time.Time {
+	if age, isKnown := t.findAge(id); isKnown {
+		return time.Now().Add(-age)
+	}
+	return time.Time{}
+}
+
 // PublishDelayed takes the payments that others can make final now, and this validator only after a checkpoint.
 func (s *Server) PublishDelayed(ids []payment.ID) {
 	for block := range slices.Chunk(ids, finalBlockLength) {

@@ -94,6 +94,14 @@ func (s *Server) addPaymentTime(response payment.Response) payment.Response {
 	return response
 }
 
+// raiseAge returns the AgeMillis of a result of addPaymentTime, or the time since knownFinalTime if that is longer.
+func raiseAge(dated payment.Response, knownFinalTime time.Time) uint64 {
+	if knownFinalTime.IsZero() || dated.IsRepeat || !dated.Status.IsPaid() {
+		return dated.AgeMillis
+	}
+	return max(dated.AgeMillis, uint64(time.Since(knownFinalTime).Milliseconds()))
+}
+
 // estimateAge returns the age of a payment that only the checkpoint with header has made final here.
 func (s *Server) estimateAge(header *ledger.Header) (age time.Duration, isMissed bool) {
 	if silenceStart, isMissed := s.missed.findSilenceStart(header.Number); isMissed {

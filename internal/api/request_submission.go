@@ -19,6 +19,8 @@ type requestSubmission struct {
 	submitInput
 	entry       *lane.Payment
 	requestedAt time.Time
+	// knownFinalTime is the result of findFinalTime at requestedAt.
+	knownFinalTime time.Time
 	// slot is released by completeSubmission once the submission is queued, also if the client disconnects first.
 	slot   *httplimit.ClientReservation
 	queued queuedSubmission
@@ -88,6 +90,7 @@ func (s *Server) queueVerified(submitted *requestSubmission, isSigned bool) {
 	if accounts := s.genesisAccounts.Load(); accounts != nil {
 		submitted.entry.ResolveIndexes(accounts, accounts.CountAccounts())
 	}
+	submitted.knownFinalTime = s.outcomes.findFinalTime(submitted.entry.ID)
 	var isQueued bool
 	submitted.queued, isQueued = s.queueSubmission(gateway.Submission{
 		Payment: submitted.entry, Void: submitted.void, Attestors: submitted.attestors, CertificateClock: submitted.certificateClock, IsLowPriority: submitted.isLowPriority,
@@ -131,7 +134,7 @@ func (s *Server) awaitReply(ctx context.Context, queued queuedSubmission) gatewa
 
 // completeResponse returns the answer to a submission without a failure.
 func (s *Server) completeResponse(submitted *requestSubmission) payment.Response {
-	response := s.buildResponse(&submitted.reply, submitted.requestedAt)
+	response := s.buildResponse(&submitted.reply, submitted.requestedAt, submitted.knownFinalTime)
 	s.metrics.countSubmission(response.Status)
 	return response
 }

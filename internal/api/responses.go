@@ -20,8 +20,8 @@ func newPaymentOutput(response payment.Response) *paymentOutput {
 	return &paymentOutput{Status: http.StatusOK, Body: response}
 }
 
-// buildResponse returns the answer to a reply without a decline.
-func (s *Server) buildResponse(reply *gateway.Reply, requestedAt time.Time) payment.Response {
+// buildResponse returns the answer to a reply without a decline. knownFinalTime is the result of findFinalTime at requestedAt.
+func (s *Server) buildResponse(reply *gateway.Reply, requestedAt, knownFinalTime time.Time) payment.Response {
 	response := extractOutcome(reply).buildResponse()
 	if response.Status == payment.StatusPending {
 		response.IsContested, response.IsBehindGap, response.IsForgotten = reply.IsContested, reply.IsBehindGap, reply.IsForgotten
@@ -35,7 +35,7 @@ func (s *Server) buildResponse(reply *gateway.Reply, requestedAt time.Time) paym
 		return response
 	}
 	if response = s.addPaymentTime(response); !response.IsRepeat {
-		response.AgeMillis = max(response.AgeMillis, uint64(reply.AttestedAge.Milliseconds()))
+		response.AgeMillis = max(raiseAge(response, knownFinalTime), uint64(reply.AttestedAge.Milliseconds()))
 	}
 	return response
 }

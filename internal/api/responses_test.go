@@ -10,6 +10,7 @@ import (
 
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/receipt"
@@ -186,4 +187,45 @@ func TestBothPaymentVersionsMatchTheOpenAPIDocument(t *testing.T) {
 	for _, body := range [][]byte{exact, ranged} {
 		require.Empty(t, validateBody(t, document, document.Components.Schemas.Map()["SignedPayment"], body), "%s", body)
 	}
+}
+
+// applyPastRetention applies a payment in checkpoint epoch, and then so many checkpoints that the table drops it.
+func (f *fixture) applyPastRetention(id payment.ID, epoch uint64) {
+	f.headers[epoch], f.storedEpoch[id] = &ledger.Header{Number: epoch, TimeMillis: uint64(time.Now().UnixMilli())}, epoch
+	for offset := range uint64(2 * finalRetention) {
+		f.PublishApplied(&ledger.Transition{Header: &ledger.Header{Number: epoch + offset}})
+	}
+}
+
+// requireAgeAfterAWait submits a payment 1 s after the finality of paidID. The reply waits for 5 s, in which the table drops that time.
+func requireAgeAfterAWait(t *testing.T, body []byte, paidID payment.ID, reply gateway.Reply) {
+	f := newFixture(nil)
+	f.PublishFinalized([]finality.Finalized{{Payment: &lane.Payment{ID: paidID}, Epoch: 1}})
+	time.Sleep(time.Second)
+	result := f.startRequest("POST", submitPath+"?wait_ms=5000", body)
+	time.Sleep(2 * time.Second)
+	f.applyPastRetention(paidID, 1)
+	time.Sleep(3 * time.Second)
+	f.answerSubmission(reply)
+	require.EqualValues(t, 6000, decodeBody[payment.Response](t, <-result, http.StatusOK).AgeMillis, "age after the wait")
+}
+
+// KB2405.
+func TestWaitForAttestorsKeepsTheTimeOfAFinalPayment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		body, id := signPayment(0)
+		requireAgeAfterAWait(t, body, id, gateway.Reply{Outcome: newFinalOutcome(id, 1)})
+	})
+}
+
+func TestWaitForAttestorsKeepsTheTimeOfTheFirstPaymentOfADuplicate(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2405", "age after the wait") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		body, _ := signPayment(0)
+		reply := gateway.Reply{Outcome: payment.Outcome{Status: payment.StatusDuplicate, Epoch: 1}}
+		reply.Settlement.ID = payment.ID{1}
+		requireAgeAfterAWait(t, body, reply.Settlement.ID, reply)
+	})
 }

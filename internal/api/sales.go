@@ -68,6 +68,8 @@ type saleCandidate struct {
 	isObserving bool
 	// isLookedUp tells that the payment has matched as a final one. It then gets at most one more observation.
 	isLookedUp bool
+	// knownFinalTime is the result of findFinalTime at the first match.
+	knownFinalTime time.Time
 }
 
 func (s *Server) registerSaleRoutes() {
@@ -142,7 +144,7 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 	for _, candidate := range query.candidates {
 		if candidate.Epoch != 0 && len(response.Payments) < query.limit {
 			dated := s.addPaymentTime(newResponse(newFinalOutcome(candidate.PaymentID, candidate.Epoch)))
-			candidate.AgeMillis, candidate.IsRepeat = dated.AgeMillis, dated.IsRepeat
+			candidate.AgeMillis, candidate.IsRepeat = raiseAge(dated, candidate.knownFinalTime), dated.IsRepeat
 			response.Payments = append(response.Payments, candidate.SalePayment)
 		}
 	}
@@ -242,7 +244,7 @@ func (q *saleQuery) findCandidate(fields *payment.Payment) *saleCandidate {
 	if slices.Contains(q.known, id) {
 		return nil
 	}
-	candidate := &saleCandidate{fields: lane.NewPayment(q.server.config.NetworkID, &payment.Signed{Payment: *fields})}
+	candidate := &saleCandidate{fields: lane.NewPayment(q.server.config.NetworkID, &payment.Signed{Payment: *fields}), knownFinalTime: q.server.outcomes.findFinalTime(id)}
 	candidate.SalePayment = payment.SalePayment{
 		Payer: fields.Payer, Sequence: fields.Sequence, ExpiresAt: payment.FormatTime(fields.ExpiresAt), PaymentID: id,
 		Amount: fields.Amount, RangedFields: fields.GetRangedFields(),

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -340,5 +341,20 @@ func TestIsolatedValidatorHoldsNoWait(t *testing.T) {
 		synctest.Wait()
 		f.finalizePayments(newSalePayment(1, testSale))
 		require.Len(t, decodeBody[payment.SaleResponse](t, <-resumed, 200).Payments, 1)
+	})
+}
+
+// KB2405. The table drops the time of the payment while the wait awaits its attestations.
+func TestWaitForASaleKeepsTheTimeOfAFinalPayment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, paid := newSaleFixture(), newSalePayment(2, testSale)
+		f.finalizePayments(paid)
+		time.Sleep(time.Second)
+		result := f.startRequest("GET", attestedPath, nil)
+		time.Sleep(2 * time.Second)
+		f.applyPastRetention(paid.ID, 4)
+		time.Sleep(2 * time.Second)
+		f.answerSubmission(gateway.Reply{Outcome: newFinalOutcome(paid.ID, 4)})
+		require.EqualValues(t, 5000, decodeBody[payment.SaleResponse](t, <-result, 200).Payments[0].AgeMillis)
 	})
 }
