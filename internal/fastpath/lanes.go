@@ -176,11 +176,8 @@ func (e *Epoch) getSignedDigest(sealed *lane.Sealed) protocol.SignedDigest {
 // AddVerifiedBatch adds a verified batch to its chain, and starts the rounds on every batch that this links.
 func (e *Engine) AddVerifiedBatch(batch *lane.Batch) {
 	epoch := e.FindEpoch(batch.Epoch)
-	if epoch == nil {
-		return
-	}
-	if e.voter.IsFrozen(epoch.number) {
-		if epoch.isFrozenEarly {
+	if epoch == nil || e.voter.IsFrozen(epoch.number) {
+		if epoch != nil && epoch.isFrozenEarly {
 			e.env.OnExcludedBatch(batch)
 		}
 		return

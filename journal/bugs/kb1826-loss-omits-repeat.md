@@ -73,9 +73,7 @@ A cut across the end of an epoch, after which real processes had [missed 11 of 1
 
 A model tester measured the cost of the last rule with loss on all links of 8 validators. At 30%, it marks 3.9% of the new payments instead of 1.3%, and at 20%, 11 of about 4,150 instead of 1. Without it, 5 marks were missing, so it stays.
 
-**The end of an outbound cut (KB2405).** A model tester found marks missing at a gateway that could not send for about 6 s. With the attested ages built in, 15 of 2,746 submissions without attestors still lacked the mark.
-With attestors, 0 of 1,264 and 110 of 2,579 did in two runs. The misses that the script printed were answers at the request's deadline of 5 s, with a time about 2 s after the finality.
-By reading, the gateway and the attestors forget a payment's time after three to six checkpoints, and the checkpoint time then replaces it. That is not confirmed, and no test has this trigger.
+**The end of an outbound cut** has [its own entry](kb2405-outbound-cut-omits-repeat.md). After its fixes, 7 of 5,645 waits for a sale still lacked the mark, all in one of 20 cuts. They were not traced. The next figures precede those fixes.
 With a clock that was 10 s behind, 25 of 1,273 lacked the mark before the attested ages, and 99 of 1,318 with them; single cuts gave 0 to 37. An attempt limited the estimates by the network clock instead of the wall clock. 54 of 2,591 still lacked it, so it was not kept.
 
 **Tests:** `TestPaymentOfALateBatchIsNotDatedByItsArrival`, `TestCheckpointUnderHeavyLossCountsAsMissed`, `TestSecondEntryDatesNoPaymentLater`, `TestPaymentThatWaitsForACheckpointIsNotDatedByIt` and `TestSecondEntryAfterACutAcrossAnEpochDatesNoPaymentLater`. The attested ages have `replica/attested_age_test.go`, with four mutations, and `TestResponseHasTheHigherOfTheAttestedAndTheEstimatedAge`. `TestUndetectedLossDatesNoPaymentLater` is expected to fail.
