@@ -8,7 +8,7 @@ They decide that epoch's last batches, which it keeps out of its rounds, and so 
 **Fix** (`fastpath/lanes.go`). After a freeze for stopped lanes, a batch of that epoch is still verified, and its payments are dated like opposed ones. It enters no round and no report, so no vote changes.
 Without the verification, a faulty batcher could date a payment that nobody has signed yet.
 
-The payer's own payments then lacked the mark in 0 of 240 waits, against 10 of 120 before, and those of others in 0 of 59. Both controls had none.
+The payer's own payments then lacked the mark in 0 of 240 waits, against 10 of 120 before, and those of others in 0 of 120. Both controls had none.
 
 **Cost.** Such a batch is verified once more. A later call can get the mark while its payment still waits at the other validators too.
 
