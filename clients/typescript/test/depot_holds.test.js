@@ -132,7 +132,8 @@ test("KB2311: declined captures delay no first capture", async (context) => {
   const options = { key: operator, journal: createStorage(), timeoutMillis: 40_000, signal: cancellation.signal };
   const captures = await new voltra.Client({ network, gateways: ledger.gateways }).captureFares(fares, options);
   assert.equal(ledger.balance, expectedBalance);
-  assert.match(captures[0].detail, /declined it with expired/);
+  // Up to 128 of the 129 are in flight at the abort, and the schedule decides which.
+  assert.ok(captures.some(({ detail }) => /declined it with expired/.test(detail)));
 });
 
 test("KB2311: a second capture needs no report of an absent register from each gateway", async (context) => {
