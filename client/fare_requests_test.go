@@ -73,6 +73,28 @@ func TestSecondRideWithOneReferenceIsCharged(t *testing.T) {
 	})
 }
 
+// KB2570
+func TestDepotReportsASecondRideBesideAnotherKindOfFare(t *testing.T) {
+	for name, editFares := range map[string]func([]Fare) []Fare{
+		"first fare without a tap ID": func(fares []Fare) []Fare {
+			return append([]Fare{{Type: FareSingle, Amount: fares[0].Amount, Voucher: fares[0].Voucher}}, fares...)
+		},
+		"hold and single fare": func(fares []Fare) []Fare {
+			fares[1].Type = FareHold
+			return fares
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.ExpectFailure(t, "KB2423", `"captured 200" does not contain "lost second_exit 200"`) {
+				return
+			}
+			runWithReserve(t, func(t *testing.T, f *reserveFixture) {
+				require.Contains(t, f.captureFares("journal", editFares(takeRidesWithOneReference(t, f, FareSingle))), "lost second_exit 200")
+			})
+		})
+	}
+}
+
 // KB2521
 func TestOversizedJournalIsReplacedWithoutALoss(t *testing.T) {
 	runWithReserve(t, func(t *testing.T, f *reserveFixture) {

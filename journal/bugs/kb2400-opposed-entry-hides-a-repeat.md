@@ -13,7 +13,7 @@
 
 **Cost.** Both times follow the payment's first submission, so that call gets no false mark. A later call can get it while the payment still waits at the other validators too.
 
-**What remains.** That gateway still answers for those payments only after the checkpoint: 7 to 11 of the payer's 14 to 18 next payments took over 2 s there, as 7 of 15 did before.
+**What remains.** That gateway still answers for those payments only after the checkpoint: 7 to 11 of the payer's 14 to 18 next payments took over 2 s there, as 7 of 15 did before. A model tester also saw 503 `not_ready` there for 39 of 46 resubmissions of the opposed, final payment ([KB2532](kb2532-early-freeze-omits-repeat.md)). That was not traced, and has neither an attempted fix nor a test of its own.
 A fix must let a validator adopt an entry that it has opposed. That changes a safety rule, and was not built.
 If the expiry divides the votes, the entry holds its coin at every validator. The tester saw 25 of 193 next ranged payments take over 2 s, and up to 7 s, in one run. Five replicas in virtual time show that delay with three votes, and not with five. A [margin at the batcher](kb2404-expired-entry-fails-reads.md) was built for KB2404, and not kept.
 

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"voltra.dev/voltra/internal/knownbug"
 )
 
@@ -49,5 +51,20 @@ func TestBusyRangedPayerRecoversFromThePartitionOfAMinority(t *testing.T) {
 	config.Faults = parseFaults(t, "partition,at=0s,for=5s,targets=30%")
 	for config.Seed = 304; config.Seed <= 323; config.Seed++ {
 		requireLatencyFrom(t, runSafely(t, config), 5*time.Second+promisedRecoveryTime)
+	}
+}
+
+// Validator 9 is the sequencer of the only payer. The time of the kill within the epoch decides the latency, so the test needs several offsets.
+// The first failure ends the test.
+func TestKillOfTheOnlyPayersSequencerKeepsTheLatency(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "KB2590", latencyFailure) {
+		return
+	}
+	config := getBusyPayerConfig(10)
+	config.WalletCount, config.Rate, config.BusyPayerRate, config.Seconds, config.Timeout = 64, 100, 100, 6, 20*time.Second
+	for offsetMillis := 720; offsetMillis <= 840; offsetMillis += 20 {
+		config.Faults = parseFaults(t, fmt.Sprintf("kill,at=%dms,targets=9", offsetMillis))
+		require.LessOrEqual(t, runSafely(t, config).Latency.WorstWindowP99, promisedP99, latencyFailure)
 	}
 }
