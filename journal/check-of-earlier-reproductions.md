@@ -2,6 +2,7 @@
 
 Model testers have left 233 scripts, each of which shows one bug of 78884e1 or dce93572, nearly all on real processes. They are not in this repository.
 232 ran at d43539fc, on cores that other programs shared, and 206 passed. The last needs 12 idle cores.
+Another model ran the copies for KB49, KB50, KB1512 and KB1610 on the commits that had those bugs, and each showed its bug.
 
 | Cases | Result | Explanation |
 |---|---|---|

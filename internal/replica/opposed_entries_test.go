@@ -145,3 +145,28 @@ func TestPaymentOfAnEpochThatOneValidatorHasFrozenIsDatedBeforeItsCheckpoint(t *
 	require.Equal(t, []payment.ID{spend.ID}, slices.Collect(maps.Keys(delayedTimes)))
 	require.WithinRange(t, delayedTimes[spend.ID], arrivalTime, n.now)
 }
+
+// KB2600. A validator freezes the closing epoch alone, and so lacks a batch that the others lock. It then seals a batch of its own.
+func TestNewPaymentAfterAnEarlyFreezeIsNotDatedBeforeItsSubmission(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB1506", "before the submission") {
+		return
+	}
+	for frozenIndex := 1; frozenIndex < 5; frozenIndex++ {
+		for step := range 50 {
+			n, payer := startTestNetwork(t, 5, 3), uint64(3+step%5)
+			frozen := n.replicas[frozenIndex]
+			n.isLost = isKind(wire.KindForward)
+			n.submitPayment(frozenIndex, n.createPayment(1, 1))
+			n.waitUntil("a freeze at one validator", func() bool { return frozen.voter.IsFrozen(frozen.header.Number + 1) })
+			n.isLost = nil
+			n.deliverToAll(frozen.header.Number+1, 0, *n.createPayment(2, 1))
+			n.runFor(time.Duration(1+step/5) * 150 * time.Millisecond)
+			spend, submissionTime := n.createPayment(payer, 1), n.now
+			times := n.recordFinalTimes(spend)
+			n.submitPayment(frozenIndex, spend)
+			n.waitUntilFinal(frozenIndex, spend)
+			finalTime, isFinalByRounds := times[frozenIndex]
+			require.False(t, isFinalByRounds && finalTime.Before(submissionTime), "%v before the submission", submissionTime.Sub(finalTime))
+		}
+	}
+}
